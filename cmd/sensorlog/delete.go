@@ -51,7 +51,7 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return errors.New("--time-zone is required for a --start or --end without an offset, and applies to nothing else")
 	}
 	var preview deletionReply
-	c.deferUnresponsiveURLs(ctx)
+	c.deferUnresponsiveURLs(ctx, readyPath)
 	if err := c.postWatched(ctx, "/api/v1/delete", form, c.Confirm, &preview); err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"encoding/pem"
-	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -44,22 +43,6 @@ func TestKnownIssueRemovalCannotBeFollowedAtAnUncertifiedAddress(t *testing.T) {
 	err = (&nodeRemoveCommand{evictionFlags{nodeFlags{flags, "n1"}, true}}).Run(t.Context())
 	if !isRemoved.Load() {
 		t.Fatalf("the removal was not requested: %v", err)
-	}
-	knownissue.ExpectFailure(t, err)
-}
-
-// The first copy can still arrive after the operator's next change, and undo it.
-func TestKnownIssueNodeChangeOfUnknownOutcomeIsRepeated(t *testing.T) {
-	var requestCount atomic.Int32
-	proxyURL := startTestServer(t, func(response http.ResponseWriter, _ *http.Request) {
-		if requestCount.Add(1) == 1 {
-			response.WriteHeader(http.StatusBadGateway)
-		}
-		_, _ = response.Write([]byte("{}")) // The client reports a failure.
-	})
-	var err error
-	if (&nodeActivateCommand{nodeFlags{clientFlags{URL: []string{proxyURL, proxyURL}}, "n1"}}).Run(t.Context()) == nil {
-		err = errors.New("the command succeeded, expected an unknown outcome")
 	}
 	knownissue.ExpectFailure(t, err)
 }

@@ -48,6 +48,11 @@ func (f nodeFlags) post(ctx context.Context, action string, result any) error {
 	return f.callAdmin(ctx, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(f.Node)+"/"+action, operationTimeout, result)
 }
 
+func (f nodeFlags) changeState(ctx context.Context, action string) error {
+	f.clientFlags = f.prepareChange(ctx, readyPath)
+	return f.post(ctx, action, new(any))
+}
+
 type evictionFlags struct {
 	nodeFlags
 	Wait bool `default:"true" negatable:"" help:"Show progress until the replicas have moved. Interrupting the command does not stop them."`
@@ -57,7 +62,7 @@ type evictionFlags struct {
 func (f evictionFlags) evict(ctx context.Context, action string, finalState metadata.NodeState) error {
 	status, err := f.fetchStatus(ctx)
 	if err == nil {
-		err = f.post(ctx, action, new(any))
+		err = f.changeState(ctx, action)
 	}
 	if err != nil || !f.Wait {
 		return err
@@ -109,7 +114,7 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error { return c.evict(ctx,
 type nodeActivateCommand struct{ nodeFlags }
 
 func (c *nodeActivateCommand) Run(ctx context.Context) error {
-	return c.post(ctx, "activate", new(any))
+	return c.changeState(ctx, "activate")
 }
 
 var errNotConfirmed = errors.New("nothing was changed; repeat the command with --confirm to proceed")

@@ -38,7 +38,11 @@ func saveListing(listing metadata.ForcedRecoveryResult) error {
 }
 
 func (c *nodeForceRecoveryCommand) postRecovery(ctx context.Context, form url.Values) (result metadata.ForcedRecoveryResult, err error) {
-	body, err := c.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/api/v1/force-recovery?confirm=%t", c.Confirm), form, operationTimeout)
+	flags := c.clientFlags
+	if c.Confirm {
+		flags = c.prepareChange(ctx, healthPath)
+	}
+	body, err := flags.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/api/v1/force-recovery?confirm=%t", c.Confirm), form, operationTimeout)
 	if err != nil {
 		return result, err
 	}

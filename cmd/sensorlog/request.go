@@ -62,7 +62,7 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 		if f.onUnresponsive != nil && (errors.Is(err, errNodeUnresponsive) || isTimeout(err) || ctx.Err() != nil) {
 			f.onUnresponsive(baseURL)
 		}
-		if watch != nil && watch.isFinal && isSent.Load() {
+		if _, isRejected := errors.AsType[rejectionError](err); f.isFinal && isSent.Load() && !isRejected {
 			return nil, fmt.Errorf("%w; the outcome is unknown, because that node may still apply the request", failures)
 		} else if ctx.Err() != nil {
 			break
@@ -74,14 +74,27 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 	return nil, failures
 }
 
-// deferUnresponsiveURLs moves the leading URLs whose nodes are not ready to the end, with those that time out last.
-func (f *clientFlags) deferUnresponsiveURLs(ctx context.Context) {
+// Probe paths. A recovery probes healthPath, because no node is ready before it.
+const (
+	readyPath  = "/ready"
+	healthPath = "/health"
+)
+
+// prepareChange returns the flags for a change whose delayed copy could undo a later one. They start with a node that answers probePath.
+func (f clientFlags) prepareChange(ctx context.Context, probePath string) clientFlags {
+	f.deferUnresponsiveURLs(ctx, probePath)
+	f.isFinal = true
+	return f
+}
+
+// deferUnresponsiveURLs moves the leading URLs at which probePath fails to the end, with those that time out last.
+func (f *clientFlags) deferUnresponsiveURLs(ctx context.Context, probePath string) {
 	var unready, timedOut []string
 	remaining := f.URL
 	for ; len(remaining) > 0 && len(remaining)+len(unready) > 1; remaining = remaining[1:] {
 		first := *f
 		first.URL = remaining[:1]
-		if err := first.callAdmin(ctx, http.MethodGet, "/ready", statusTimeout, new(any)); err == nil {
+		if err := first.callAdmin(ctx, http.MethodGet, probePath, statusTimeout, new(any)); err == nil {
 			break
 		} else if isTimeout(err) {
 			timedOut = append(timedOut, remaining[0])
@@ -102,12 +115,20 @@ func takeDelimitedBody(response *http.Response) (io.ReadCloser, error) {
 	return response.Body, nil
 }
 
+// rejectionError is a node's answer that the request had no effect.
+type rejectionError struct{ error }
+
 func readFailure(response *http.Response) error {
 	defer response.Body.Close()
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20)) // The status alone is an answer.
-	var failure struct{ Message string }
+	var failure struct{ Message, Outcome string }
 	if json.Unmarshal(body, &failure) != nil || failure.Message == "" {
 		failure.Message = fmt.Sprintf("%s: %.100q", response.Status, strings.TrimSpace(string(body)))
 	}
-	return fmt.Errorf("%s: %s", response.Request.URL.Host, failure.Message)
+	err := fmt.Errorf("%s: %s", response.Request.URL.Host, failure.Message)
+	// The 503 of a forced recovery that waits for a file check has no outcome field.
+	if failure.Outcome == "rejected" || strings.HasPrefix(failure.Message, "nothing was changed:") {
+		return rejectionError{err}
+	}
+	return err
 }

@@ -41,7 +41,7 @@ func (c *retentionSetCommand) Run(ctx context.Context) error {
 	var status retention.Status
 	form := buildRemovalForm(c.Confirm, map[string]*string{"readings": c.Readings, "rollups": c.Rollups})
 	form["directions"] = c.Directions
-	c.deferUnresponsiveURLs(ctx)
+	c.deferUnresponsiveURLs(ctx, readyPath)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	if err := c.postWatched(ctx, "/api/v1/retention", form, true, &status); err != nil {

@@ -48,12 +48,16 @@ func (c *nodeVouchCommand) Run(ctx context.Context) error {
 func (c *nodeVouchCommand) requestVouch(ctx context.Context) (metadata.VouchAllResult, error) {
 	var result metadata.VouchAllResult
 	action := fmt.Sprintf("vouch?confirm=%t", c.Confirm)
+	flags := c.clientFlags
+	if c.Confirm {
+		flags = c.prepareChange(ctx, healthPath)
+	}
 	if c.All {
-		err := c.callAdmin(ctx, http.MethodPost, "/api/v1/"+action, operationTimeout, &result)
+		err := flags.callAdmin(ctx, http.MethodPost, "/api/v1/"+action, operationTimeout, &result)
 		return result, err
 	}
 	result.Nodes = []metadata.VouchResult{{Node: c.Node}}
-	err := nodeFlags{c.clientFlags, c.Node}.post(ctx, action, &result.Nodes[0])
+	err := nodeFlags{flags, c.Node}.post(ctx, action, &result.Nodes[0])
 	return result, err
 }
 

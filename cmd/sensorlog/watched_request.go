@@ -19,8 +19,6 @@ type requestWatch struct {
 	probeInterval, probeTimeout time.Duration
 	// maxWait bounds each wait, because a proxy may pass the ping to another node.
 	maxWait time.Duration
-	// isFinal forbids a repetition on the next node, once a node may have received the request: it may still apply it.
-	isFinal bool
 }
 
 // maxOperationTime exceeds the time that a node allows for any operation.
@@ -112,11 +110,10 @@ func (b *watchedBody) Close() error {
 	return b.ReadCloser.Close()
 }
 
-// postWatched decodes the reply to an operation without a deadline into result. form may be nil. isFinal is that of requestWatch.
+// postWatched decodes the reply to an operation without a deadline into result. form may be nil. isFinal is that of clientFlags.
 func (f clientFlags) postWatched(ctx context.Context, path string, form url.Values, isFinal bool, result any) error {
-	watch := newRequestWatch(maxOperationTime)
-	watch.isFinal = isFinal
-	body, err := f.sendWatchedRequest(ctx, http.MethodPost, path, form, 0, watch)
+	f.isFinal = isFinal
+	body, err := f.sendWatchedRequest(ctx, http.MethodPost, path, form, 0, newRequestWatch(maxOperationTime))
 	if err != nil {
 		return err
 	}

@@ -25,9 +25,25 @@ In those cases the command has reported an unknown outcome, after which the guar
 Another independent model found that haproxy keeps a node's connection open after its client has left, and that `retention set` still repeated an attempt at the next URL. I had guessed that the check on the node made that repetition safe, but a paused proxy delivers the request later on an open connection.
 The sample now has `option abortonclose`, and `retention set` stops as `delete` does: `TestProxiesPassOnADisconnect`, `TestRetentionChangeOfUnknownOutcomeIsNotRepeated`.
 
-The commands for nodes and tokens still repeat. A late copy of those is dropped only if its disconnect has arrived.
-
 **A regression,** found by a third model: with that option in `defaults`, a write whose client half-closes got 400 from haproxy although it was stored. The backends of writes now turn it off: `TestHAProxyAnswersAWriteAfterAHalfClose`.
 Setting it only in the backend of admin changes had no effect with haproxy 2.6.
 
-A fourth model found that this left out `directory rebuild`, which is now included, and queries. Those run on as they did before (`TestKnownIssueHAProxyKeepsAnAbandonedQuery`). Exempting only the write paths was not tried.
+A fourth model found that this left out `directory rebuild`, and queries, which a node still evaluated 14 s after their client had left. Every path under `/api/v1/` except the writes now uses the backend that has the option: `TestHAProxyCancelsAnAbandonedQuery`.
+**Cost.** haproxy cannot distinguish a half-close from a close, so it also ends the query of a client that half-closes.
+
+## The commands for nodes and tokens
+
+They still repeated an attempt of unknown outcome at the next URL and exited with 0, so a delayed `node drain` could undo a later `node activate`.
+
+**Fix.** `node drain`, `remove` and `activate`, a confirmed `vouch` or `force-recovery`, and `token create` and `rotate` now stop as `delete` does. Its rule alone would have broken them beside a failed node, so:
+
+- `vouch` and `force-recovery` probe `/health`. No node is ready before a recovery, so `/ready` cannot distinguish a survivor from a proxy without a running node.
+- A 503 that says that the request had no effect, such as that of a starting node, still leads to the next URL. This now holds for `delete` and `retention set` too.
+
+Listings, `token revoke` and `directory rebuild` are still repeated, because their late copies undo nothing.
+
+**Test.** `TestNodeOrTokenChangeOfUnknownOutcomeIsNotRepeated`.
+
+**Cost.** With several URLs, a probe before each change, and a failure where a repetition used to succeed. A paused first node costs the probe's 10 s instead of the request's minute.
+
+**What remains.** After a reported unknown outcome, the request can take effect until its disconnect reaches the node.

@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -206,8 +205,10 @@ func TestProxiesPassOnADisconnect(t *testing.T) {
 	}
 }
 
-func TestKnownIssueHAProxyKeepsAnAbandonedQuery(t *testing.T) {
-	knownissue.ExpectFailure(t, checkDisconnectReachesNode(t, "haproxy", "/api/v1/query", 3*time.Second))
+func TestHAProxyCancelsAnAbandonedQuery(t *testing.T) {
+	if err := checkDisconnectReachesNode(t, "haproxy", "/api/v1/query", 30*time.Second); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestHAProxyAnswersAWriteAfterAHalfClose(t *testing.T) {
