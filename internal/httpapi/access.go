@@ -44,10 +44,12 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 	exactRoutes := map[methodAndPath]route{}
 	for _, route := range routes.routes {
 		handler := func(response http.ResponseWriter, request *http.Request) {
+			startTime := time.Now()
 			if refusal := a.checkRequest(request, route); refusal != nil {
 				sendRefusal(response, request, refusal)
 				return
 			}
+			request = attachAccessDelay(request, time.Since(startTime))
 			if route.role == roleAdmin {
 				request = a.attachAuditLogger(request)
 				if secret := findSecret(request); secret != "" || !security.IsMember(request.TLS) {
@@ -85,6 +87,7 @@ func (a *accessControl) checkRequest(request *http.Request, target route) *acces
 	if accepted&roleRead == 0 && a.isCrossOrigin(request) {
 		return &accessRefusal{http.StatusForbidden, "forbidden", "a web page of another origin may not write or administer"}
 	}
+	startTime := time.Now()
 	if err := a.confirmTokens(request, target); err != nil && !a.tokens.IsRequired() {
 		return &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
 	}
@@ -98,7 +101,9 @@ func (a *accessControl) checkRequest(request *http.Request, target route) *acces
 		}
 		return &accessRefusal{http.StatusUnauthorized, "unauthorized", "the request has no token; pass --token, or the header Authorization: Bearer TOKEN"}
 	}
-	roles, err := a.tokens.Authenticate(request.Context(), secret)
+	ctx, cancel := limitAccessDelay(request.Context(), time.Since(startTime))
+	defer cancel()
+	roles, err := a.tokens.Authenticate(ctx, secret)
 	switch {
 	case errors.Is(err, security.ErrInvalidToken):
 		return &accessRefusal{http.StatusUnauthorized, "unauthorized", err.Error()}

@@ -98,6 +98,7 @@ func (p *writeParser) parseRequest(request *http.Request) (*ingest.Request, erro
 		Precision:     parameters.precision,
 		BatchID:       cmp.Or(batchIDs...),
 		Client:        request.RemoteAddr,
+		AccessDelay:   getAccessDelay(request),
 	}, nil
 }
 

@@ -58,7 +58,8 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	}
 	r.flow.recordBody(len(body))
 	r.receiveTime = time.Now()
-	r.deadline = r.receiveTime.Add(requestTimeout - min(r.receiveTime.Sub(start), maxUploadDeduction))
+	elapsed := request.AccessDelay + r.receiveTime.Sub(start)
+	r.deadline = r.receiveTime.Add(requestTimeout - min(elapsed, max(request.AccessDelay, maxUploadDeduction)))
 	if err := r.acquireSlot(); err != nil {
 		return nil, err
 	}

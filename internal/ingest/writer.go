@@ -147,6 +147,7 @@ type Request struct {
 	Precision     time.Duration // The unit of line protocol timestamps; 0 means nanoseconds.
 	BatchID       string        // The Idempotency-Key; empty for none.
 	Client        string        // The sender's address, for the list of rejected lines.
+	AccessDelay   time.Duration // The time that the check of its token took, which counts against its timeout.
 	// IsFromEarlierSpool means that a binary request has binarywrite.EarlierSpoolHeader.
 	IsFromEarlierSpool bool
 }

@@ -34,6 +34,7 @@ Both seeds later failed again. [aborted-dials-starve-exchanges.md](aborted-dials
 
 ## On a machine that loses half of its CPU time to its host
 
-In two CI runs, at 774f9f9 and ae1c5a5, five runs of the random fault tests had 13 writes that took 5.0 to 6.0 s, and broke no other promise. The tests were not changed.
+In two CI runs, at 774f9f9 and ae1c5a5, five runs of the random fault tests had 13 writes that took 5.0 to 6.0 s, and broke no other promise.
 A write's deadline is 3.7 s from the start of its handler. In the histories, the same nodes answered other requests meanwhile, so no stall of the whole machine explains the excess. A wrong guess was that the deadline counts ticks, which a starved node drops; it counts real time.
-In the history that was read closely, the late writes reached their handlers up to 1.5 s after the call, and several were concurrent copies. That suggests a delay of new connections, which is not confirmed.
+In the history that was read closely, the late writes reached their handlers up to 1.5 s after the call, and several were concurrent copies. That suggested a delay of new connections, which was wrong too.
+The causes were [the token check](token-check-extends-write-timeout.md) and [the recorder's compression](history-counted-its-own-compression.md).
