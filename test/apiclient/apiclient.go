@@ -47,6 +47,21 @@ type WriteRequest struct {
 	Body    []byte
 	BatchID string // The Idempotency-Key header, if not empty.
 	UseGzip bool
+
+	isCompressed bool
+}
+
+// CompressBody applies UseGzip, once. A caller that times Write calls it first, because the
+// compressor allocates about 1 MB, which can take seconds in a process with a large heap.
+func (write *WriteRequest) CompressBody() {
+	if !write.UseGzip || write.isCompressed {
+		return
+	}
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(write.Body) // A bytes.Buffer returns no error.
+	_ = writer.Close()
+	write.Body, write.isCompressed = compressed.Bytes(), true
 }
 
 // WriteResult is everything that a client learns from a write.
@@ -60,15 +75,8 @@ type WriteResult struct {
 
 // Write sends one write request to the node at baseURL.
 func (c *Client) Write(baseURL string, write WriteRequest) WriteResult {
-	body := write.Body
-	if write.UseGzip {
-		var compressed bytes.Buffer
-		writer := gzip.NewWriter(&compressed)
-		_, _ = writer.Write(body) // A bytes.Buffer returns no error.
-		_ = writer.Close()
-		body = compressed.Bytes()
-	}
-	request, err := http.NewRequest(http.MethodPost, baseURL+"/api/v2/write?bucket=default&precision=ns", bytes.NewReader(body))
+	write.CompressBody()
+	request, err := http.NewRequest(http.MethodPost, baseURL+"/api/v2/write?bucket=default&precision=ns", bytes.NewReader(write.Body))
 	if err != nil {
 		return WriteResult{IsUnsent: true, Message: err.Error()}
 	}

@@ -292,6 +292,9 @@ func (r *Recorder) sendBatch(random *rand.Rand, batch *Batch) (write Write, isSe
 	}
 	request := apiclient.WriteRequest{Body: encodeBatch(r.history.Seed, batch), BatchID: batch.ID, UseGzip: random.IntN(8) == 0}
 	isSent = r.callNode(random, urls, batch.Parts, true, func(url string) {
+		if !batch.IsBinary {
+			request.CompressBody()
+		}
 		write = Write{Interval: Interval{Call: r.Now()}, URL: url, Batch: batch.Number}
 		if batch.IsBinary {
 			write.Result = r.binaryClients.writeBatch(url, r.history.Seed, batch)
