@@ -30,11 +30,16 @@ func TestKnownIssueZoneLineOverridesAnUnlistedAbbreviation(t *testing.T) {
 	knownissue.ExpectFailure(t, err)
 }
 
-// Two intervals end at 06:00. Two ISO 8601 times with the offset -06:00 have the same bytes.
-func TestKnownIssueOverlappingIntervalsAreReadAsOffsets(t *testing.T) {
-	var err error
-	if actual := parseContent(t, "time,power\n2024-07-14T22:00-06:00,1.5\n2024-07-14T23:00-06:00,2.5\n", Options{}); !strings.Contains(actual, "may be an interval") {
-		err = fmt.Errorf("actual\n%s\nexpected an error about an interval", actual)
+func TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval(t *testing.T) {
+	for content, options := range map[string]Options{
+		"Zeit (MESZ nicht UTC),power\n2024-07-14 12:00,1.5\n":                                             {},
+		"Date,Horaire,power\n2024-07-14,10h00 à 11h00,1.5\n2024-07-14,11h00 à 12h00,2.5\n":                {TimeZone: "UTC"},
+		"#datatype double,dateTime\npower,time\n1.5,2024-07-14T10:00-11:00\n2.5,2024-07-14T22:00-06:00\n": {Measurement: "m"},
+	} {
+		var err error
+		if actual := parseContent(t, content, options); strings.Contains(actual, "power=1.5") && !strings.Contains(actual, "power=1.5 2024-07-14T10:00:00Z") {
+			err = fmt.Errorf("actual\n%s\nexpected an error, or the first reading at 10:00", actual)
+		}
+		knownissue.ExpectFailure(t, err)
 	}
-	knownissue.ExpectFailure(t, err)
 }

@@ -74,12 +74,7 @@ func hasWord(name string, vocabulary []string) bool {
 }
 
 func isTimeName(name string) bool {
-	return slices.Contains(timeWords, joinWords(name)) || hasWord(name, timeWords) && hasOnlyTimeWords(name)
-}
-
-// hasOnlyTimeWords reports whether each word of name is in timeWords or timeQualifiers.
-func hasOnlyTimeWords(name string) bool {
-	return !slices.ContainsFunc(splitWords(name), func(word string) bool {
+	return slices.Contains(timeWords, joinWords(name)) || hasWord(name, timeWords) && !slices.ContainsFunc(splitWords(name), func(word string) bool {
 		return !slices.Contains(timeWords, word) && !slices.Contains(timeQualifiers, word)
 	})
 }

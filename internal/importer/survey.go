@@ -54,32 +54,11 @@ type dateEvidence struct {
 	lastNamedParts    [3]int
 	namedExample      string
 	excessYearChanges int
-	// intervalExample is a time like T10:00-11:00, and hasEndBeforeStart shows one like T12:00-11:00.
+	// intervalExample is a time like T10:00-11:00, and hasProvenOffset shows one like T12:00-11:00, which is no interval.
 	intervalExample             string
-	hasEndBeforeStart           bool
-	evidenceByOffset            map[time.Duration]offsetEvidence // Of the negative offsets.
-	hasProvenInterval           bool                             // Some time is like T06:00-18:00, which no zone has as its offset.
+	hasProvenOffset             bool
+	hasProvenInterval           bool // Some time is like T06:00-18:00, which no zone has as its offset.
 	localExample, offsetExample string
-}
-
-// offsetEvidence shows whether a suffix like -06:00 is an offset. date and clock are of its last time.
-type offsetEvidence struct {
-	isProven bool
-	date     [3]int
-	clock    time.Duration
-}
-
-// addOffsetEvidence accepts an offset that follows two times of day on one date, as intervals would overlap, or a time that is spelled unlike an interval.
-func (e *dateEvidence) addOffsetEvidence(parsed *civilTime) {
-	last, found := e.evidenceByOffset[parsed.offset]
-	if last.isProven {
-		return
-	}
-	if e.evidenceByOffset == nil {
-		e.evidenceByOffset = map[time.Duration]offsetEvidence{}
-	}
-	isProven := !parsed.mayBeInterval || found && last.date == parsed.parts && last.clock != parsed.clock
-	e.evidenceByOffset[parsed.offset] = offsetEvidence{isProven, parsed.parts, parsed.clock}
 }
 
 func formatExample(line int64, text []byte) string {
@@ -93,11 +72,7 @@ func (e *dateEvidence) addIntervalEvidence(parsed *civilTime) {
 
 // checkIntervals fails if the offsets may be the ends of intervals. offsetRemedy declares them as offsets.
 func (e *dateEvidence) checkIntervals(offsetRemedy string) error {
-	hasOnlyOffsets := e.hasEndBeforeStart && !e.hasProvenInterval
-	for _, evidence := range e.evidenceByOffset {
-		hasOnlyOffsets = hasOnlyOffsets && evidence.isProven
-	}
-	if e.intervalExample == "" || hasOnlyOffsets {
+	if e.intervalExample == "" || e.hasProvenOffset && !e.hasProvenInterval {
 		return nil
 	}
 	return fmt.Errorf("the time %s may be an interval or have an offset; for an offset, %s; for an interval, remove its end", e.intervalExample, offsetRemedy)
@@ -111,11 +86,8 @@ func (e *dateEvidence) addDate(line int64, text []byte, parsed *civilTime) {
 	} else if parsed.hasOffset && e.offsetExample == "" {
 		e.offsetExample = string(text)
 	}
-	if parsed.offset < 0 {
-		e.addOffsetEvidence(parsed)
-	}
 	if parsed.mayBeInterval && parsed.offset < 0 {
-		e.hasEndBeforeStart = e.hasEndBeforeStart || -parsed.offset <= parsed.clock
+		e.hasProvenOffset = e.hasProvenOffset || -parsed.offset <= parsed.clock
 		if e.intervalExample == "" {
 			e.intervalExample = formatExample(line, text)
 		}

@@ -33,10 +33,6 @@ var (
 	negatedZonePattern = regexp.MustCompile(`(?i)(^|[^a-z])no[tn][ _-]+(UTC|GMT)`)
 	// zoneEndPattern matches what may follow the zone in a column name: its bracket, and then another bracket.
 	zoneEndPattern = regexp.MustCompile(`^(\s*[\])]\s*([(\[].*)?)?$`)
-	// plainNamePattern matches a name of only words, separators and brackets.
-	plainNamePattern = regexp.MustCompile(`^[\pL\pZ\s_/.,:&#()\[\]-]*$`)
-	// upperCaseWordPattern matches a word that is spelled like the abbreviation of a zone.
-	upperCaseWordPattern = regexp.MustCompile(`\b[A-Z]{3,4}\b`)
 )
 
 const (
@@ -98,15 +94,6 @@ func findZoneInName(name string) string {
 	return name[start:end]
 }
 
-// findCertainZoneInName is findZoneInName for a name whose other words only name a time. Any further word or symbol may negate or shift the zone.
-func findCertainZoneInName(name string) string {
-	zoneName := findZoneInName(name)
-	if rest := strings.Replace(name, zoneName, " ", 1); !plainNamePattern.MatchString(rest) || !hasOnlyTimeWords(rest) {
-		return ""
-	}
-	return zoneName
-}
-
 // isSameZone reports whether two zones have the same offsets in the seasons of this year.
 func isSameZone(first, second *time.Location) bool {
 	return !slices.ContainsFunc([]time.Month{time.January, time.July}, func(month time.Month) bool {
@@ -136,12 +123,6 @@ func findMentionedZone(name string) *time.Location {
 	if zone := findExactZone(name); zone != nil {
 		return zone
 	}
-	if zone, err := loadZone(findZoneInName(name)); err == nil {
-		if strings.ContainsAny(zone.String(), digitCharacters) {
-			return zone
-		}
-		return time.UTC
-	}
 	if !hasWord(name, []string{"utc", "gmt"}) || shiftedZonePattern.MatchString(name) || negatedZonePattern.MatchString(name) {
 		return nil
 	}
@@ -154,13 +135,6 @@ func findMentionedZone(name string) *time.Location {
 // mayMeanLondonZone reports whether the GMT of a name like "Time (GMT/IST)" may include daylight saving.
 func mayMeanLondonZone(name string) bool {
 	return (windowsGMTPattern.MatchString(name) || hasWord(name, []string{"ist", "dst", "london", "dublin", "lisbon"})) && !hasWord(name, []string{"no", "not", "without"})
-}
-
-// hasAbbreviationOfZone reports whether a name like "Zeit (MESZ nicht UTC)" has an abbreviation that can mean zone in the year of moment.
-func hasAbbreviationOfZone(name string, zone *time.Location, moment time.Time) bool {
-	return slices.ContainsFunc(upperCaseWordPattern.FindAllString(name, -1), func(word string) bool {
-		return hoursByAbbreviation[strings.ToLower(word)] != nil && !contradictsOffsets(word, zone, moment)
-	})
 }
 
 // findExactZone returns the zone of a text with a name like Europe/Paris or an offset in brackets, or nil.
@@ -189,10 +163,7 @@ func (p *planner) listTimeHeadings() (headings []string) {
 func (p *planner) findStatedZone() (name, origin string) {
 	headings := p.listTimeHeadings()
 	for _, heading := range headings {
-		if name := findCertainZoneInName(heading); name != "" {
-			if zone, err := loadZone(name); err == nil && p.checkMentionedZones(zone) != nil { // Another heading contradicts it.
-				return "", ""
-			}
+		if name := findZoneInName(heading); name != "" {
 			return name, "the column name"
 		}
 	}
@@ -214,7 +185,7 @@ func (p *planner) checkMentionedZones(flagZone *time.Location) error {
 	}
 	for _, text := range texts {
 		zone := findZone(text)
-		if zone == time.UTC && (mayMeanLondonZone(text) && isSameZone(findExactZone("Europe/London"), flagZone) || hasAbbreviationOfZone(text, flagZone, p.estimateFirstTime())) {
+		if zone == time.UTC && mayMeanLondonZone(text) && isSameZone(findExactZone("Europe/London"), flagZone) {
 			continue
 		}
 		if zone != nil && !isSameZone(zone, flagZone) {
@@ -239,7 +210,7 @@ func (p *planner) statesOtherZone(cells []row.Value) bool {
 		if text == "" || isDigits([]byte(text[:1])) || !mentionsZone(text) || slices.Contains(p.listTimeHeadings(), text) {
 			return false
 		}
-		zone, err := loadZone(findCertainZoneInName(text))
+		zone, err := loadZone(findZoneInName(text))
 		return err != nil || !isSameZone(zone, p.times.zone)
 	})
 }

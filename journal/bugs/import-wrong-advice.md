@@ -36,24 +36,11 @@ Each test failed before.
 
 **Cost.** A comment with an unlisted event, or `# Turbine stopped` below `# Turbine: K1`, stops the import. Daily rows with durations like `3h20` may need `--time-column`. `--tags result` beside an unclear field must be `--tags ,result`.
 
-## Variants in other wording
+**Open,** from a third independent model's test: `CET not in UTC`, `MESZ nicht UTC` and `IST or GMT` are read as UTC, `10h00 à 11h00` becomes a tag, and the interval `T22:00-06:00` counts as proof of an offset.
+`TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval`.
 
-**Found by** a third independent model's test on real processes. Each file was stored at wrong times with exit status 0.
-The earlier fixes listed the spellings that refute a guess. These require evidence for it instead.
+**A failed attempt,** 2a0da3e, required evidence for each of the three guesses, and was reverted. An independent model's test found six regressions:
 
-| Symptom | Cause | Fix | Test |
-|---|---|---|---|
-| `CET not in UTC`, `MESZ nicht UTC` and `IST or GMT` were read as UTC | A final UTC counted unless a listed negation preceded it | A name states a zone only if all its other words are time words, and no other heading contradicts it. An uppercase abbreviation beside a bare UTC permits its zone as `--time-zone` | `TestColumnNameWithUnknownWordsStatesNoZone` |
-| `10h00 à 11h00` became a tag, with all readings at midnight | One row for each value at each date proved a tag, but hours have that shape too | Beside dates at midnight it proves nothing without `--time-column`. `hourPattern`, which also applies with `--tags`, accepts any surrounding text | `TestGridBesideDatesProvesNoTag` |
-| `T10:00-11:00` beside `T22:00-06:00` was 11 h late | One end before its start proved all offsets | Each offset also needs its own evidence: two times of day on one date, or a spelling that no interval has | `TestEachOffsetThatMayEndAnIntervalNeedsEvidence` |
-
-Each test failed before.
-
-**Cost.** `Messzeit (UTC)` and `created_utc` need `--time-zone UTC`. A daily table like `date,city,temp` needs `--time-column` or `--tags`. One row a day like `T12:00-05:00` needs `--time-layout`.
-`Ortszeit statt UTC`, or two headings of different zones, must be corrected in the file.
-
-**Rejected.** Accepting any `--time-zone` for a name with unknown words: the flag for another file of the command would override `Messzeit (UTC)`.
-Requiring three times of day for an offset: it refused a valid file of `TestTimesNeedEvidence`, and only moves the limit below.
-
-**Open.** A file of only overlapping intervals, such as `T22:00-06:00` and `T23:00-06:00` on one date, has the same bytes as ISO 8601 times at the offset -06:00, so no rule can separate them.
-Stopping at both would refuse every ISO 8601 file without seconds from the Americas, which the manual accepts without a flag. `TestKnownIssueOverlappingIntervalsAreReadAsOffsets`.
+- A name with unknown words no longer stated its zone, so `--time-zone` overrode `Fecha y hora (UTC-6)`, and likewise `Time (UTC, not CET)`. Both stored wrong times with exit status 0.
+- A footer like `All times are in UTC` stopped the import, and so did a kept `timezone` column. No flag kept the data as it was.
+- The advised `--time-layout` failed for some of the files that now stopped, and a daily grouped export needed `--time-column`.
