@@ -40,6 +40,8 @@ type annotatedSource struct {
 	hasNumericTimes bool
 	// dates has the other times of the tables without a layout.
 	dates dateEvidence
+	// Each pass adds the dates without an offset that end a row to surveyedLocalLengths. localLengths is its state after the first pass.
+	surveyedLocalLengths, localLengths cutTimeDetector
 }
 
 func openAnnotated(in *input, options *Options) (*file, error) {
@@ -62,6 +64,7 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 	if err := source.dates.checkIntervals("declare the #datatype dateTime:2006-01-02T15:04Z07:00"); err != nil {
 		return nil, err
 	}
+	source.localLengths = source.surveyedLocalLengths
 	if source.hasNumericTimes {
 		opened.timeLengths.offsets = source.lengths.offsets
 		source.lengths = opened.timeLengths
@@ -89,7 +92,7 @@ func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 			scanner.visitRecords(part, func(line int64, syntaxErr error) bool {
 				if syntaxErr != nil {
 					err = sink.rejectRow(line, syntaxErr)
-				} else if s.lengths.isCut(part, line) {
+				} else if s.lengths.isCut(part, line) || s.localLengths.isCut(part, line) {
 					err = sink.rejectRow(line, errCutTime)
 				} else {
 					err = parser.parseRecord(line, scanner.cells)
@@ -186,6 +189,9 @@ func (p *annotatedParser) checkRow(line int64, cells []row.Value) error {
 		}
 		if p.converter.timeColumn == len(cells)-1 {
 			p.lengths.offsets.addOffset(line, timeText[len(timeText)-parsed.offsetLength:])
+			if !parsed.hasOffset {
+				p.surveyedLocalLengths.addTime(line, timeText)
+			}
 		}
 	}
 	if p.resultColumn < 0 {

@@ -222,3 +222,24 @@ func TestTimeWithATruncatedOffsetIsRejected(t *testing.T) {
 		},
 	))
 }
+
+func TestTruncatedLocalTimeOfAnnotatedCSVIsRejected(t *testing.T) {
+	const header = "#datatype double,dateTime\npower,time\n"
+	options := Options{Measurement: "m", TimeZone: "UTC"}
+	for firstTime, lastTime := range map[string]string{"2024-07-01 10:00:00": "2024-07-15 14:00:00", "2024-07-01 2:00 AM": "2024-07-15 2:00 PM"} {
+		start := header + "1.5," + firstTime + "\n2.5,"
+		for length := 1; length < len(lastTime); length++ {
+			if actual := parseContent(t, start+lastTime[:length], options); !strings.Contains(actual, "power=1.5") || !strings.Contains(actual, "rejected 4:") {
+				t.Errorf("last time %q: actual\n%s\nexpected the first row, and a rejection of line 4", lastTime[:length], actual)
+			}
+		}
+		checkLayoutCases(t, []layoutCase{
+			{name: "a complete time", content: start + lastTime, options: options, expected: "power=2.5 2024-07-15T14:00:00Z"},
+			{name: "a line break", content: start + "2024-07-15\n", options: options, expected: "power=2.5 2024-07-15T00:00:00Z"},
+		})
+	}
+	checkLayoutCases(t, []layoutCase{
+		{name: "a shorter time with an offset", content: header + "1.5,2024-07-01T10:00:00.5Z\n2.5,2024-07-01T10:00:01Z", options: options, expected: "power=2.5"},
+		{name: "a value follows", content: "#datatype dateTime,double\ntime,power\n2024-07-01 10:00,1.5\n2024-07-02,2.5", options: options, expected: "power=2.5"},
+	})
+}

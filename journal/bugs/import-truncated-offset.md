@@ -16,3 +16,17 @@
 
 **Still open.** A time that is truncated in or before its fraction looks valid if an earlier one is as short, since many programs omit trailing zeros (`TestKnownIssueTruncatedFractionLeavesAReading`).
 So does a truncated offset that no earlier row has. Rejecting them would reject valid files, like the [attempt for names](import-truncated-name.md).
+
+## Local times in annotated CSV
+
+**Found by** a later independent model's test on real processes.
+
+**Symptom.** An annotated CSV ended in `2024-07-1`, in `10:00` of `10:00:20`, or in `2:00` of `2:00 PM`. That row overwrote the reading at the shorter time, with exit status 0.
+
+**Cause.** That format compared only the lengths of numeric times, and the offsets of dates.
+
+**Fix.** It also applies the rule of plain CSV to the dates without an offset in the last column. Dates with an offset keep only the rule above, so a final `10:00:01Z` after `10:00:00.5Z` still imports.
+
+**Cost.** A complete file needs a final line break if its last local time is the shortest, or alone lacks AM or PM.
+
+**Test.** `TestTruncatedLocalTimeOfAnnotatedCSVIsRejected` truncates the time at each byte, and failed before.
