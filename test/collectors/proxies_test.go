@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -155,6 +156,16 @@ func TestHAProxyEndsTheRequestsOfAPausedNode(t *testing.T) {
 	cluster.KillAll()
 }
 
+// startProxyWithBackend is startProxy with backendURL as the URL of every node.
+func startProxyWithBackend(t *testing.T, name, backendURL string) string {
+	cluster := harness.Start(t, harness.Options{})
+	cluster.KillAll()
+	for _, node := range cluster.Nodes {
+		node.URL = backendURL
+	}
+	return startProxy(t, name, cluster)
+}
+
 // checkDisconnectReachesNode sends a POST to path through the named proxy, disconnects, and waits up to timeout.
 func checkDisconnectReachesNode(t *testing.T, name, path string, timeout time.Duration) error {
 	requireCommand(t, name)
@@ -172,12 +183,7 @@ func checkDisconnectReachesNode(t *testing.T, name, path string, timeout time.Du
 		canceled <- request.Context().Err() != nil
 	}))
 	defer backend.Close()
-	cluster := harness.Start(t, harness.Options{})
-	cluster.KillAll()
-	for _, node := range cluster.Nodes {
-		node.URL = backend.URL
-	}
-	connection, err := net.Dial("tcp", startProxy(t, name, cluster))
+	connection, err := net.Dial("tcp", startProxyWithBackend(t, name, backend.URL))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -231,4 +237,42 @@ func TestHAProxyAnswersAWriteAfterAHalfClose(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A collector discards a batch after 400, so only a node may give a well-formed request that status.
+func TestHAProxyAnswers502IfANodePausesAfterAHalfClose(t *testing.T) {
+	requireCommand(t, "haproxy")
+	t.Parallel()
+	var isPaused atomic.Bool
+	backend := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch body, _ := io.ReadAll(request.Body); string(body) {
+		case "invalid":
+			response.WriteHeader(http.StatusBadRequest)
+		case "m v=1 1":
+			isPaused.Store(true)
+		}
+		if isPaused.Load() { // Health checks block too.
+			<-t.Context().Done()
+		}
+	}))
+	t.Cleanup(backend.Close)
+	address := startProxyWithBackend(t, "haproxy", backend.URL)
+	requireStatus := func(body string, expectedStatus int) {
+		t.Helper()
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer connection.Close()
+		_ = connection.SetDeadline(time.Now().Add(time.Minute))
+		fmt.Fprintf(connection, "POST /write HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+		if err := connection.(*net.TCPConn).CloseWrite(); err != nil {
+			t.Fatal(err)
+		}
+		if response, err := io.ReadAll(connection); !strings.HasPrefix(string(response), fmt.Sprint("HTTP/1.1 ", expectedStatus)) {
+			t.Fatalf("the response to %q is %q with error %v, expected status %d", body, response, err, expectedStatus)
+		}
+	}
+	requireStatus("invalid", http.StatusBadRequest)
+	requireStatus("m v=1 1", http.StatusBadGateway)
 }
