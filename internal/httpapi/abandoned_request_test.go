@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/retention"
@@ -68,4 +70,46 @@ func TestChangeWhoseClientHasDisconnectedIsNotApplied(t *testing.T) {
 	if actual := n.Agent.Map().Records[retention.RecordKey]; actual != expectedRecord {
 		t.Errorf("the retention record is %s, expected %s", actual, expectedRecord)
 	}
+}
+
+// A paused proxy, or a lossy link, delivers a request after its client has reported an unknown outcome, and the disconnect later still.
+func TestKnownIssueAbandonedChangeAppliesBeforeItsDisconnect(t *testing.T) {
+	n := startSingleNode(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := Serve(listener, n, node.Config{Memory: memory.NewBudget(256 << 20), Logger: slog.New(slog.DiscardHandler)})
+	defer server.Shutdown(context.Background())
+	server.Activate()
+
+	clientSocket, proxySocket := net.Pipe()
+	go func() {
+		defer clientSocket.Close()
+		fmt.Fprint(clientSocket, "POST /api/v1/retention?readings=30d&confirm=true HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\n\r\n")
+	}()
+	abandonedRequest, err := io.ReadAll(proxySocket) // This returns once the client has disconnected.
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectedPeriod := retention.Forever
+	if _, err := n.Retention.Update(t.Context(), retention.Change{Readings: &expectedPeriod}, true); err != nil {
+		t.Fatal(err)
+	}
+
+	nodeSocket, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer nodeSocket.Close()
+	if _, err := nodeSocket.Write(abandonedRequest); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := bufio.NewReader(nodeSocket).ReadString('\n'); err != nil {
+		t.Fatal(err)
+	}
+	if period := n.Retention.Describe(t.Context()).Readings.Period; period != expectedPeriod {
+		err = fmt.Errorf("the readings period is %v, expected %v from the later change", period, expectedPeriod)
+	}
+	knownissue.ExpectFailure(t, err)
 }

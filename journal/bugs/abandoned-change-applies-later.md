@@ -31,6 +31,17 @@ Setting it only in the backend of admin changes had no effect with haproxy 2.6.
 A fourth model found that this left out `directory rebuild`, and queries, which a node still evaluated 14 s after their client had left. Every path under `/api/v1/` except the writes now uses the backend that has the option: `TestHAProxyCancelsAnAbandonedQuery`.
 **Cost.** haproxy cannot distinguish a half-close from a close, so it also ends the query of a client that half-closes.
 
+## haproxy answered 400 when a node paused
+
+**Found by** an independent model's test of the previous fix. All 29 half-closed writes that reached a paused node got 400, on which a collector discards its batch. None was stored. With the sample of 3d44c85, 4 of 24 did.
+
+**Cause.** `on-marked-down shutdown-sessions` ends the stream (`DH` in haproxy 2.6's log), and haproxy chooses 400 if the client's side is already closed.
+
+**Fix.** The frontend marks each response of a node, and changes the status of an unmarked 400 to 502. A node's 400 is unchanged, and so is that of haproxy's parser for a malformed request line or chunk.
+`errorfile 400 /dev/null` also passed the reproduction, but closes the connection without a status.
+
+**Test.** `TestHAProxyAnswers502IfANodePausesAfterAHalfClose`. **Cost.** Two rules per response, not measured. A half-closed query or admin change also gets 502.
+
 ## The commands for nodes and tokens
 
 They still repeated an attempt of unknown outcome at the next URL and exited with 0, so a delayed `node drain` could undo a later `node activate`.
@@ -46,4 +57,10 @@ Listings, `token revoke` and `directory rebuild` are still repeated, because the
 
 **Cost.** With several URLs, a probe before each change, and a failure where a repetition used to succeed. A paused first node costs the probe's 10 s instead of the request's minute.
 
-**What remains.** After a reported unknown outcome, the request can take effect until its disconnect reaches the node.
+**What remains.** After a reported unknown outcome, the request can take effect until its disconnect reaches the node. It can then undo a later change: `TestKnownIssueAbandonedChangeAppliesBeforeItsDisconnect`.
+
+A node cannot distinguish such a request from that of a waiting client: the bytes are the same, and the connection is open. The command cannot withdraw it either, since it may reach no node or have been killed.
+Only a condition in the request would protect later changes: the expected version of the setting, or for a deletion a log index for each shard. That needs a new parameter, which earlier nodes and existing HTTP clients lack, and was not tried.
+A deadline in the request would depend on the client's clock, and would not cover a command that is interrupted before it.
+
+The README's entry was removed with the fix of the repetition, although this part still held, and has been restored.
