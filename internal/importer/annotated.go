@@ -61,7 +61,7 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 			return nil, fmt.Errorf("--tags, --ignore or --rename names the column %q, which no table has", name)
 		}
 	}
-	if err := source.dates.checkIntervals("declare the #datatype dateTime:2006-01-02T15:04Z07:00"); err != nil {
+	if err := source.dates.checkIntervals("declare the #datatype dateTime:" + offsetLayout); err != nil {
 		return nil, err
 	}
 	source.localLengths = source.surveyedLocalLengths

@@ -32,9 +32,8 @@ func TestKnownIssueZoneLineOverridesAnUnlistedAbbreviation(t *testing.T) {
 
 func TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval(t *testing.T) {
 	for content, options := range map[string]Options{
-		"Zeit (MESZ nicht UTC),power\n2024-07-14 12:00,1.5\n":                                             {},
-		"Date,Horaire,power\n2024-07-14,10h00 à 11h00,1.5\n2024-07-14,11h00 à 12h00,2.5\n":                {TimeZone: "UTC"},
-		"#datatype double,dateTime\npower,time\n1.5,2024-07-14T10:00-11:00\n2.5,2024-07-14T22:00-06:00\n": {Measurement: "m"},
+		"Ortszeit statt UTC,power\n2024-07-14 12:00,1.5\n":                     {},
+		"time,power\n2024-07-14T10:00-06:00,1.5\n2024-07-14T22:00-06:00,2.5\n": {},
 	} {
 		var err error
 		if actual := parseContent(t, content, options); strings.Contains(actual, "power=1.5") && !strings.Contains(actual, "power=1.5 2024-07-14T10:00:00Z") {

@@ -74,7 +74,12 @@ func hasWord(name string, vocabulary []string) bool {
 }
 
 func isTimeName(name string) bool {
-	return slices.Contains(timeWords, joinWords(name)) || hasWord(name, timeWords) && !slices.ContainsFunc(splitWords(name), func(word string) bool {
+	return slices.Contains(timeWords, joinWords(name)) || hasWord(name, timeWords) && hasOnlyTimeWords(splitWords(name))
+}
+
+// hasOnlyTimeWords reports whether each of words is in timeWords or timeQualifiers.
+func hasOnlyTimeWords(words []string) bool {
+	return !slices.ContainsFunc(words, func(word string) bool {
 		return !slices.Contains(timeWords, word) && !slices.Contains(timeQualifiers, word)
 	})
 }

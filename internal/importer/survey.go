@@ -17,6 +17,9 @@ import (
 // maxTrackedValues bounds the distinct cells that one columnSurvey counts.
 const maxTrackedValues = 1 << 12
 
+// offsetLayout declares the end of a time like T10:00-11:00 as an offset.
+const offsetLayout = "2006-01-02T15:04Z07:00"
+
 // columnSurvey describes the cells of one column in the whole file.
 type columnSurvey struct {
 	// presentCount excludes missing values, and the other counts are subsets of it.
@@ -54,11 +57,33 @@ type dateEvidence struct {
 	lastNamedParts    [3]int
 	namedExample      string
 	excessYearChanges int
-	// intervalExample is a time like T10:00-11:00, and hasProvenOffset shows one like T12:00-11:00, which is no interval.
+	// intervalExample is a time like T10:00-11:00, and hasEndBeforeStart shows one like T12:00-11:00.
 	intervalExample             string
-	hasProvenOffset             bool
-	hasProvenInterval           bool // Some time is like T06:00-18:00, which no zone has as its offset.
+	hasEndBeforeStart           bool
+	evidenceByOffset            map[time.Duration]offsetEvidence // Of the negative offsets.
+	hasProvenInterval           bool                             // Some time is like T06:00-18:00, which no zone has as its offset.
+	hasOtherLayout              bool                             // Some date does not match offsetLayout.
 	localExample, offsetExample string
+}
+
+// offsetEvidence shows whether a suffix like -06:00 is an offset. date and clock are of its last time.
+type offsetEvidence struct {
+	isProven bool
+	date     [3]int
+	clock    time.Duration
+}
+
+// addOffsetEvidence accepts an offset that follows two times of day on one date, as intervals would overlap.
+func (e *dateEvidence) addOffsetEvidence(parsed *civilTime) {
+	last, found := e.evidenceByOffset[parsed.offset]
+	if last.isProven {
+		return
+	}
+	if e.evidenceByOffset == nil {
+		e.evidenceByOffset = map[time.Duration]offsetEvidence{}
+	}
+	isProven := found && last.date == parsed.parts && last.clock != parsed.clock
+	e.evidenceByOffset[parsed.offset] = offsetEvidence{isProven, parsed.parts, parsed.clock}
 }
 
 func formatExample(line int64, text []byte) string {
@@ -72,7 +97,11 @@ func (e *dateEvidence) addIntervalEvidence(parsed *civilTime) {
 
 // checkIntervals fails if the offsets may be the ends of intervals. offsetRemedy declares them as offsets.
 func (e *dateEvidence) checkIntervals(offsetRemedy string) error {
-	if e.intervalExample == "" || e.hasProvenOffset && !e.hasProvenInterval {
+	hasOnlyOffsets := e.hasEndBeforeStart && !e.hasProvenInterval
+	for _, evidence := range e.evidenceByOffset {
+		hasOnlyOffsets = hasOnlyOffsets && (evidence.isProven || e.hasOtherLayout) // offsetRemedy would reject the times of another layout.
+	}
+	if e.intervalExample == "" || hasOnlyOffsets {
 		return nil
 	}
 	return fmt.Errorf("the time %s may be an interval or have an offset; for an offset, %s; for an interval, remove its end", e.intervalExample, offsetRemedy)
@@ -86,8 +115,15 @@ func (e *dateEvidence) addDate(line int64, text []byte, parsed *civilTime) {
 	} else if parsed.hasOffset && e.offsetExample == "" {
 		e.offsetExample = string(text)
 	}
+	if !e.hasOtherLayout {
+		_, err := time.Parse(offsetLayout, string(text))
+		e.hasOtherLayout = err != nil
+	}
+	if parsed.offset < 0 && !e.hasOtherLayout {
+		e.addOffsetEvidence(parsed)
+	}
 	if parsed.mayBeInterval && parsed.offset < 0 {
-		e.hasProvenOffset = e.hasProvenOffset || -parsed.offset <= parsed.clock
+		e.hasEndBeforeStart = e.hasEndBeforeStart || -parsed.offset <= parsed.clock
 		if e.intervalExample == "" {
 			e.intervalExample = formatExample(line, text)
 		}

@@ -45,6 +45,10 @@ func (p *planner) selectTags() error {
 			return p.isOnlyValueColumn(index) || p.classifyColumn(index) != verdictUnknown || !p.isProvenTag(index, profile)
 		})
 		if len(proven) == 1 {
+			// Times of day, in any spelling, also have one row for each value at each date.
+			if p.mayLackClockColumn() && !isSourceName(p.columns[proven[0]].header) {
+				return p.newUnclearClockError(&p.columns[p.timeColumn], proven)
+			}
 			p.columns[proven[0]].role = roleTag
 			p.columns[proven[0]].isRequired = true
 			profile = profile.splitByColumn(proven[0])

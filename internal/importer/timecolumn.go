@@ -13,8 +13,8 @@ import (
 // epochPattern matches the year in a unit like "seconds since 2000-01-01".
 var epochPattern = regexp.MustCompile(`(?i)since.*?(\d{4})`)
 
-// hourPattern matches a time of day like 10h00, 10h, 10h00-11h00 or H10. Its group has the last spelling.
-var hourPattern = regexp.MustCompile(`(?i)^(?:(?:[0-2]?\d ?h ?(?:[0-5]\d)?[ –-]*){1,2}|(h[0-2]?\d))$`)
+// hourPattern matches a text with a time of day like 10h00 or 10h, or the text H10. Its group has the last spelling.
+var hourPattern = regexp.MustCompile(`(?i)\b(?:[0-2]?\d ?h ?(?:[0-5]\d)?)+\b|^(h[0-2]?\d)$`)
 
 // mayHoldHours reports whether the cells look like times of day that only --time-layout can parse.
 // Cells like H10 may be names, so there must be one for each hour of a day.
@@ -101,10 +101,20 @@ func (p *planner) detectTimeColumns() ([]int, error) {
 		return candidates, nil
 	}
 	if clock := &p.columns[clocks[0]]; len(clocks) > 1 || !isTimeName(clock.header) || hasWord(clock.header, endWords) || !isCommon(clock.clockCount) {
-		return nil, fmt.Errorf("column %q has dates without a time of day, which may be in %s; give --time-column DATE,TIME if so, and see --time-layout; otherwise give --time-column DATE",
-			date.header, p.listHeaders(clocks))
+		return nil, p.newUnclearClockError(date, clocks)
 	}
 	return append(candidates, clocks[0]), nil
+}
+
+func (p *planner) newUnclearClockError(date *column, clockIndexes []int) error {
+	return fmt.Errorf("column %q has dates without a time of day, which may be in %s; give --time-column DATE,TIME if so, and see --time-layout; otherwise give --time-column DATE",
+		date.header, p.listHeaders(clockIndexes))
+}
+
+// mayLackClockColumn reports whether all times are dates without a time of day, and --time-column does not confirm that.
+func (p *planner) mayLackClockColumn() bool {
+	date := &p.columns[p.timeColumn]
+	return len(p.options.TimeColumns) == 0 && p.clockColumn < 0 && date.dateCount > 0 && !date.dates.hasClocks
 }
 
 // planTimes settles the unit, the date order and the zone of the time column.
@@ -152,7 +162,7 @@ func (p *planner) planTimes() (err error) {
 		}
 		description += ", unit " + unitName
 	case times.layout == "":
-		if err := current.dates.checkIntervals("give --time-layout 2006-01-02T15:04Z07:00"); err != nil {
+		if err := current.dates.checkIntervals("give --time-layout " + offsetLayout); err != nil {
 			return err
 		}
 		times.order, err = current.dates.selectOrder(p.options.DateOrder)
