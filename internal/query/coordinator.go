@@ -213,7 +213,7 @@ func (c *coordinator) retry(failed attempt, cause error) {
 		failed.deadline = time.Now().Add(c.service.retryTimeout)
 	} else if time.Now().After(failed.deadline) {
 		if errors.Is(cause, errNoLeader) {
-			c.service.leaderless.addShards(failed.shards)
+			c.service.markLeaderless(failed.shards)
 		}
 		c.cancel(fmt.Errorf("%w: shard %d, one of %d that did not answer within %v: %s",
 			ErrUnavailable, failed.shards[0], len(failed.shards), c.service.retryTimeout, cause.Error()))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -19,6 +18,8 @@ const (
 	leaderlessSearchTimeout = 20 * time.Millisecond
 	// leaderlessLifetime is how long a shard counts as leaderless after the last query that it has failed.
 	leaderlessLifetime = 30 * time.Second
+	// leaderlessSearchInterval is the delay between two attempts of searchLeaders.
+	leaderlessSearchInterval = 100 * time.Millisecond
 )
 
 var errNoLeader = errors.New("no leader is known")
@@ -27,10 +28,12 @@ var errNoLeader = errors.New("no leader is known")
 type leaderlessShards struct {
 	mutex       sync.Mutex
 	endTimes    map[topology.ShardID]time.Time
-	isSearching atomic.Bool // searchLeaders is running.
+	isSearching bool // searchLeaders is running.
 }
 
-func (l *leaderlessShards) addShards(shards []topology.ShardID) {
+// markLeaderless adds shards to s.leaderless, and starts searchLeaders unless it is running.
+func (s *Service) markLeaderless(shards []topology.ShardID) {
+	l := &s.leaderless
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.endTimes == nil {
@@ -39,6 +42,18 @@ func (l *leaderlessShards) addShards(shards []topology.ShardID) {
 	for _, shard := range shards {
 		l.endTimes[shard] = time.Now().Add(leaderlessLifetime)
 	}
+	if !l.isSearching {
+		l.isSearching = true
+		go s.searchLeaders()
+	}
+}
+
+// continueSearch reports whether any shard is left. If none is, searchLeaders must return.
+func (l *leaderlessShards) continueSearch() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isSearching = len(l.endTimes) > 0
+	return l.isSearching
 }
 
 // selectShards returns those of shards that are leaderless.
@@ -75,18 +90,23 @@ func (s *Service) checkLeaderlessShards(ctx context.Context, shards []topology.S
 			s.leaderless.removeShard(suspected[index])
 			continue
 		}
-		s.leaderless.addShards(suspected[index : index+1])
+		s.markLeaderless(suspected[index : index+1])
 		err = fmt.Errorf("%w: shard %d has had no leader for more than %v", ErrUnavailable, suspected[index], s.retryTimeout)
-	}
-	if err != nil && s.leaderless.isSearching.CompareAndSwap(false, true) {
-		go s.searchLeaders()
 	}
 	return err
 }
 
-// searchLeaders clears the leaderless shards whose leader answers, but not within leaderlessSearchTimeout.
+// searchLeaders runs until no shard is leaderless. It notices a leader that answers later than
+// leaderlessSearchTimeout or while no query runs, so that the shard's next election is not taken for the same outage.
 func (s *Service) searchLeaders() {
-	defer s.leaderless.isSearching.Store(false)
+	for s.leaderless.continueSearch() {
+		s.removeRecoveredShards()
+		time.Sleep(leaderlessSearchInterval)
+	}
+}
+
+// removeRecoveredShards removes the expired entries of s.leaderless, and those whose leader answers within leaderSearchTimeout.
+func (s *Service) removeRecoveredShards() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaderSearchTimeout)
 	defer cancel()
 	suspected := s.leaderless.selectShards(s.config.Router.Layout().ListShards())

@@ -36,3 +36,24 @@ func TestLeaderlessShardFailsLaterQueriesWithoutRetries(t *testing.T) {
 		requireCompleteReadings(t, service, written, request)
 	}
 }
+
+func TestQueryIsRetriedAfterAnOutageHasEndedWithoutQueries(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
+	service := cluster.Services[0]
+	service.SetRetryTimeout(20 * time.Millisecond)
+	for range 2 {
+		cluster.SetLeader(0, 0)
+		err := service.Readings(t.Context(), makeRequest(t, `power`), discardReadings)
+		if expected := "did not answer"; err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("Readings returned %v, expected an error with %q", err, expected)
+		}
+		cluster.SetLeader(0, 2)
+		// The timeout is below leaderlessLifetime, after which the entry would expire anyway.
+		const timeout = 20 * time.Second
+		for deadline := time.Now().Add(timeout); service.CountLeaderlessShards() > 0; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("shard 0 still counts as leaderless %v after its election", timeout)
+			}
+		}
+	}
+}
