@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -9,17 +10,35 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/replica/engine"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
 
 const callPath = "/directory"
 
+// leaderCheckInterval is how often a node checks whether the leader that has not answered its lookup has been replaced.
+const leaderCheckInterval = 100 * time.Millisecond
+
+var errLeaderReplaced = errors.New("the metadata group's leader was replaced before it answered")
+
+// Engine is the part of engine.Engine that the directory uses.
+type Engine interface {
+	Write(parts []replica.Part, deadline time.Time, isBackfill bool)
+	Read(ctx context.Context, shards []topology.ShardID, linearizable bool) []replica.ReadResult
+	FindLeaders(ctx context.Context, shards []topology.ShardID, refresh bool) []topology.NodeID
+}
+
+// Transport is the part of transport.Transport that the directory uses.
+type Transport interface {
+	Format() *topology.ClusterFormat
+	HandleExchange(path string, handler transport.ExchangeHandler)
+	Exchange(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error)
+}
+
 // NodeConfig holds the parts of a real node that Start uses.
 type NodeConfig struct {
-	Engine    *engine.Engine
-	Transport *transport.Transport
+	Engine    Engine
+	Transport Transport
 	// Placement returns the nodes that hold a shard.
 	Placement func(topology.ShardID) []topology.NodeID
 	// Nodes returns the cluster's nodes, ascending.
@@ -109,6 +128,36 @@ func (e *nodeEnvironment) Call(node topology.NodeID, request []byte, deadline ti
 func (e *nodeEnvironment) sendCall(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
+	if request[callHeaderBytes-1] != callLookup {
+		return e.exchangeCall(ctx, node, request)
+	}
+	// A node has one lookup in flight, so a paused leader would delay all others until deadline.
+	ctx, cancelLookup := context.WithCancelCause(ctx)
+	defer cancelLookup(nil)
+	watchTimer := time.AfterFunc(leaderCheckInterval, func() { cancelLookup(e.watchLeader(ctx, node)) })
+	defer watchTimer.Stop()
+	reply, err := e.exchangeCall(ctx, node, request)
+	if err != nil && errors.Is(context.Cause(ctx), errLeaderReplaced) {
+		return nil, errLeaderReplaced
+	}
+	return reply, err
+}
+
+// watchLeader returns errLeaderReplaced once a node other than leader answers as the metadata group's leader, or the error of ctx.
+func (e *nodeEnvironment) watchLeader(ctx context.Context, leader topology.NodeID) error {
+	for {
+		if current := e.Engine.FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, true)[0]; current != 0 && current != leader {
+			return errLeaderReplaced
+		}
+		select {
+		case <-time.After(leaderCheckInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (e *nodeEnvironment) exchangeCall(ctx context.Context, node topology.NodeID, request []byte) ([]byte, error) {
 	if node == e.node {
 		reply := make(chan []byte, 1)
 		go func() { reply <- e.server.HandleCall(request) }()
