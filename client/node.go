@@ -85,10 +85,11 @@ func (c *cluster) call(parent context.Context, target *node, request call, consu
 	if !request.isRead {
 		return consume(response.Body)
 	}
+	body := response.Body
 	return consume(readerFunc(func(buffer []byte) (int, error) {
 		stopBodyWatchdog := c.startWatchdog(ctx, target, c.bodySuspicionDelay, cancel)
 		defer stopBodyWatchdog()
-		return response.Body.Read(buffer)
+		return body.Read(buffer)
 	}))
 }
 
