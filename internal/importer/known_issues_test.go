@@ -32,8 +32,9 @@ func TestKnownIssueZoneLineOverridesAnUnlistedAbbreviation(t *testing.T) {
 
 func TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval(t *testing.T) {
 	for content, options := range map[string]Options{
-		"Ortszeit statt UTC,power\n2024-07-14 12:00,1.5\n":                     {},
-		"time,power\n2024-07-14T10:00-06:00,1.5\n2024-07-14T22:00-06:00,2.5\n": {},
+		"Date,Stunde,power\n2024-07-14 00:00,10 bis 11 Uhr,1.5\n2024-07-14 00:00,11 bis 12 Uhr,2.5\n": {TimeZone: "UTC"},
+		"Ortszeit statt UTC,power\n2024-07-14 12:00,1.5\n":                                            {},
+		"time,power\n2024-07-14T10:00-06:00,1.5\n2024-07-14T22:00-06:00,2.5\n":                        {},
 	} {
 		var err error
 		if actual := parseContent(t, content, options); strings.Contains(actual, "power=1.5") && !strings.Contains(actual, "power=1.5 2024-07-14T10:00:00Z") {

@@ -36,11 +36,44 @@ Each test failed before.
 
 **Cost.** A comment with an unlisted event, or `# Turbine stopped` below `# Turbine: K1`, stops the import. Daily rows with durations like `3h20` may need `--time-column`. `--tags result` beside an unclear field must be `--tags ,result`.
 
-**Open,** from a third independent model's test: `CET not in UTC`, `MESZ nicht UTC` and `IST or GMT` are read as UTC, `10h00 à 11h00` becomes a tag, and the interval `T22:00-06:00` counts as proof of an offset.
-`TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval`.
+## Variants in other wording
+
+**Found by** a third independent model's test: `CET not in UTC`, `MESZ nicht UTC` and `IST or GMT` were read as UTC, `10h00 à 11h00` became a tag, and the interval `T22:00-06:00` counted as proof of an offset.
 
 **A failed attempt,** 2a0da3e, required evidence for each of the three guesses, and was reverted. An independent model's test found six regressions:
 
 - A name with unknown words no longer stated its zone, so `--time-zone` overrode `Fecha y hora (UTC-6)`, and likewise `Time (UTC, not CET)`. Both stored wrong times with exit status 0.
 - A footer like `All times are in UTC` stopped the import, and so did a kept `timezone` column. No flag kept the data as it was.
 - The advised `--time-layout` failed for some of the files that now stopped, and a daily grouped export needed `--time-column`.
+
+**The second attempt** leaves the detection unchanged and only adds stops. The advice of each restores the earlier result.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A final UTC counted unless a listed negation preceded it | A second abbreviation in the name, or an unknown word in the zone's bracket, needs that same zone as `--time-zone` | `TestQualifiedZoneNeedsConfirmation` |
+| One row for each value at each date proved a tag, but hours have that shape too | Beside dates without a time of day, it needs `--time-column`. `hourPattern`, which also applies with `--tags`, accepts surrounding text | `TestGridBesideDatesProvesNoTag` |
+| One end before its start proved all offsets | Each offset also needs two times of day on one date, if the advised layout parses every time of the file | `TestEachOffsetThatMayEndAnIntervalNeedsEvidence` |
+
+Each test failed before.
+
+**Cost.** `Time (in UTC)` needs `--time-zone UTC`. A daily table like `date,city,temp` needs `--time-column` or `--tags`. One row a day like `T12:00-05:00` needs `--time-layout`, or in annotated CSV a `#datatype` with that layout.
+
+**Open.** `TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval`.
+
+- `Ortszeit statt UTC` has the shape of `recorded_at_utc`, and is read as UTC.
+- Overlapping intervals like `T22:00-06:00` and `T23:00-06:00` have the same bytes as ISO 8601 times at the offset -06:00. Intervals in a spelling that the advised layout rejects keep the earlier rule.
+- Hours beside dates that end in `00:00` have the shape of a daily grouped export, and become a tag. With `--tags`, `10 bis 11 Uhr` becomes a field, and the summary reports the overwritten rows.
+
+## Europe/London for a name that denies daylight saving
+
+**Found by** a fourth independent model's test. It was a regression of the fix for `GMT/IST`.
+
+**Symptom.** `Time (UTC, DST off)`, `Time UTC (London Array)` and `Time GMT - BST not applied` accepted `--time-zone Europe/London`, so summer readings were 1 h early. The last also refused UTC.
+
+**Cause.** Any `DST`, `London` or adjacent `BST` counted as daylight saving. Only the first two were checked, against three negations.
+
+**Fix.** They count only if no unknown word follows the UTC or GMT. A single term like `GMT/BST` or `(GMT-BST)` still means Europe/London.
+
+**Cost.** A name like `Time (GMT/IST) 10min` accepts only UTC, as in 3d44c85, and must be corrected for Europe/Dublin.
+
+**Test.** `TestUnknownWordAfterZoneRefusesLondon` failed before.
