@@ -43,3 +43,21 @@ func TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval(t *testing.T) {
 		knownissue.ExpectFailure(t, err)
 	}
 }
+
+func TestKnownIssueCommentWithFurtherWordsMergesSources(t *testing.T) {
+	const content = "# Turbine K1 (north)\ntime,power\n2024-07-14T12:00:00Z,1.5\n# Turbine K2 (south)\n2024-07-14T12:10:00Z,2.5\n"
+	var err error
+	if actual := parseContent(t, content, Options{}); !strings.Contains(actual, "may not hold") {
+		err = fmt.Errorf("actual\n%s\nexpected an error about line 4", actual)
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
+// The last time lacks its seconds, but is as long as the first.
+func TestKnownIssueTruncatedUnpaddedTimeIsStored(t *testing.T) {
+	var err error
+	if actual := parseContent(t, "power,time\n1.5,1/1/2024 0:00:00\n2.5,10/15/2024 10:10", Options{TimeZone: "UTC"}); strings.Contains(actual, "power=2.5") {
+		err = fmt.Errorf("actual\n%s\nexpected a rejection of line 3", actual)
+	}
+	knownissue.ExpectFailure(t, err)
+}

@@ -33,6 +33,7 @@ func TestQualifiedZoneNeedsConfirmation(t *testing.T) {
 	checkLayoutCases(t, append(cases,
 		buildZoneCase("Zeit MEZ (UTC+1)", "Europe/Berlin", `give --time-zone "UTC+1"`),
 		buildZoneCase("Zeit MEZ (UTC+1)", "UTC+1", "T11:00:00Z"),
+		buildZoneCase("Time (Europe/Paris, UTC+1)", "", refusal),
 	))
 }
 

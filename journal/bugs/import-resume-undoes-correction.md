@@ -47,3 +47,11 @@ An independent model's review found that three tests had become weaker:
   The separate import is a real later write, so the test expects a stop at the limit of corrections, with the values unchanged.
   A further check, that an interrupted first import has stored all of the first file, was wrong and failed in 1 of 20 runs: a refusal cancels earlier batches that are still in flight.
 - `TestResumedImportStopsIfItCannotKeepEveryCorrection` has its original input again. The case with a stored batch is `TestResumedImportStopsAtACorrectionOfAStoredBatch`, which checks each turbine's value.
+
+## Open: a resumed import stops at its own row
+
+**Found by** an independent model's test on real processes. An import is interrupted between two new rows of one series and time, and an unrelated reading of a completed import is corrected. Each resumption then exits with 1. No reading is changed.
+
+**Cause.** After a new correction, `refreshCorrections` compares all rows. The first duplicate's value may be the import's own, or a correction of the second.
+
+No fix was tried, since both guesses above have failed. `TestKnownIssueResumedImportStopsAtItsOwnRow`.

@@ -30,3 +30,6 @@ So does a truncated offset that no earlier row has. Rejecting them would reject 
 **Cost.** A complete file needs a final line break if its last local time is the shortest, or alone lacks AM or PM.
 
 **Test.** `TestTruncatedLocalTimeOfAnnotatedCSVIsRejected` truncates the time at each byte, and failed before.
+
+**Still open,** in plain CSV too: `10/15/2024 10:10` without its seconds is as long as an earlier `1/1/2024 0:00:00`, and is stored (`TestKnownIssueTruncatedUnpaddedTimeIsStored`).
+The same test found it. No fix was tried; comparing the number of components would be the next attempt.

@@ -77,3 +77,9 @@ Each test failed before.
 **Cost.** A name like `Time (GMT/IST) 10min` accepts only UTC, as in 3d44c85, and must be corrected for Europe/Dublin.
 
 **Test.** `TestUnknownWordAfterZoneRefusesLondon` failed before.
+
+## Open: a comment with further words
+
+**Found by** an independent model's review, and confirmed with `--dry-run`. A later `# Turbine K2 (south)` merges two turbines with exit status 0.
+Without a colon, `parseStatement` accepts a third word only if it has a digit. No fix was tried: accepting any words would stop at each comment like `# Turbine stopped for service`, and no flag clears that stop.
+`TestKnownIssueCommentWithFurtherWordsMergesSources`.

@@ -2,9 +2,11 @@ package importexport
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -111,4 +113,44 @@ func removeOriginIDs(t *testing.T, backupDirectory string) {
 	if err := os.WriteFile(paths[0], fmt.Appendf(nil, "%x\n%s", xxh3.Hash128(document).Bytes(), document), 0o600); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// The interrupted import stores b.csv, whose reading c.csv overwrites. The correction concerns only a.csv.
+func TestKnownIssueResumedImportStopsAtItsOwnRow(t *testing.T) {
+	f := startFixture(t)
+	arguments := append(prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n"), "c.csv")
+	f.writeFile("c.csv", "time,turbine,power\n1700000600,t1,3.5\n")
+	f.runCommand("import", "--measurement", "scada", "a.csv")
+	secondBatchStored := make(chan struct{})
+	proxyURL := startProxy(f, func(request *http.Request) int {
+		if !strings.Contains(request.Header.Get("Idempotency-Key"), "-2-") {
+			return 0
+		}
+		select {
+		case <-secondBatchStored:
+		case <-f.Context().Done():
+		}
+		return http.StatusForbidden
+	})
+	interrupted := f.newCommand(append(arguments, "--url", proxyURL)...)
+	if err := interrupted.Start(); err != nil {
+		t.Fatal(err)
+	}
+	f.cluster.WaitUntil("batch 1 is stored", func() error {
+		if count := len(f.readReadings("power")); count != 2 {
+			return fmt.Errorf("%d readings, expected 2", count)
+		}
+		return nil
+	})
+	close(secondBatchStored)
+	if interrupted.Wait() == nil {
+		t.Fatal("the import succeeded, expected a failure at batch 2")
+	}
+	importCorrection(f, "1700000000,t1,9.5\n")
+	requirePowerValues(f, "[9.5 2.5]")
+	output, err := f.newCommand(arguments...).CombinedOutput()
+	if err != nil && !strings.Contains(string(output), "give --restart") {
+		t.Fatalf("the resumed import returned %v, expected success or the advice --restart:\n%s", err, output)
+	}
+	knownissue.ExpectFailure(t, err)
 }
