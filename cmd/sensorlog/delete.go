@@ -51,7 +51,9 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return errors.New("--time-zone is required for a --start or --end without an offset, and applies to nothing else")
 	}
 	var preview deletionReply
-	c.deferUnresponsiveURLs(ctx, readyPath)
+	if haveAllFailed := c.deferUnresponsiveURLs(ctx, probeReadiness); haveAllFailed && c.Confirm {
+		c.deferUnresponsiveURLs(ctx, probeMetadataGroup) // The shard without a leader may be irrelevant, so avoid a partitioned node.
+	}
 	if err := c.postWatched(ctx, "/api/v1/delete", form, c.Confirm, &preview); err != nil {
 		return err
 	}

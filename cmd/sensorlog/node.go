@@ -49,7 +49,7 @@ func (f nodeFlags) post(ctx context.Context, action string, result any) error {
 }
 
 func (f nodeFlags) changeState(ctx context.Context, action string) error {
-	f.clientFlags = f.prepareChange(ctx, readyPath)
+	f.clientFlags = f.prepareMetadataChange(ctx)
 	return f.post(ctx, action, new(any))
 }
 

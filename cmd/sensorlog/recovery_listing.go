@@ -40,7 +40,7 @@ func saveListing(listing metadata.ForcedRecoveryResult) error {
 func (c *nodeForceRecoveryCommand) postRecovery(ctx context.Context, form url.Values) (result metadata.ForcedRecoveryResult, err error) {
 	flags := c.clientFlags
 	if c.Confirm {
-		flags = c.prepareChange(ctx, healthPath)
+		flags = c.prepareChange(ctx, probeHealth)
 	}
 	body, err := flags.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/api/v1/force-recovery?confirm=%t", c.Confirm), form, operationTimeout)
 	if err != nil {

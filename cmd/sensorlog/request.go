@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -34,6 +33,13 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 	client := &http.Client{Transport: transport, Timeout: timeout}
 	var failures error
 	for _, baseURL := range f.URL {
+		// A repetition at a paused node would turn a definite failure into an unknown outcome.
+		if _, wasRejected := errors.AsType[rejectionError](failures); f.isFinal && wasRejected {
+			if err := probeHealth(ctx, f.selectURL(baseURL)); err != nil {
+				failures = errors.Join(failures, err)
+				continue
+			}
+		}
 		var isSent atomic.Bool
 		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isSent.Store(true) }}
 		request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, strings.TrimSuffix(baseURL, "/")+path, strings.NewReader(form.Encode()))
@@ -74,37 +80,6 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 	return nil, failures
 }
 
-// Probe paths. A recovery probes healthPath, because no node is ready before it.
-const (
-	readyPath  = "/ready"
-	healthPath = "/health"
-)
-
-// prepareChange returns the flags for a change whose delayed copy could undo a later one. They start with a node that answers probePath.
-func (f clientFlags) prepareChange(ctx context.Context, probePath string) clientFlags {
-	f.deferUnresponsiveURLs(ctx, probePath)
-	f.isFinal = true
-	return f
-}
-
-// deferUnresponsiveURLs moves the leading URLs at which probePath fails to the end, with those that time out last.
-func (f *clientFlags) deferUnresponsiveURLs(ctx context.Context, probePath string) {
-	var unready, timedOut []string
-	remaining := f.URL
-	for ; len(remaining) > 0 && len(remaining)+len(unready) > 1; remaining = remaining[1:] {
-		first := *f
-		first.URL = remaining[:1]
-		if err := first.callAdmin(ctx, http.MethodGet, probePath, statusTimeout, new(any)); err == nil {
-			break
-		} else if isTimeout(err) {
-			timedOut = append(timedOut, remaining[0])
-		} else {
-			unready = append(unready, remaining[0])
-		}
-	}
-	f.URL = slices.Concat(remaining, unready, timedOut)
-}
-
 // takeDelimitedBody refuses a body that ends with its connection, because a cut one would look complete.
 func takeDelimitedBody(response *http.Response) (io.ReadCloser, error) {
 	if response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0 && !response.Uncompressed {
@@ -126,7 +101,7 @@ func readFailure(response *http.Response) error {
 		failure.Message = fmt.Sprintf("%s: %.100q", response.Status, strings.TrimSpace(string(body)))
 	}
 	err := fmt.Errorf("%s: %s", response.Request.URL.Host, failure.Message)
-	// The 503 of a forced recovery that waits for a file check has no outcome field.
+	// The 503 of a forced recovery, a vouch or a first token whose precondition fails has no outcome field.
 	if failure.Outcome == "rejected" || strings.HasPrefix(failure.Message, "nothing was changed:") {
 		return rejectionError{err}
 	}

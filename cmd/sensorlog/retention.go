@@ -41,10 +41,10 @@ func (c *retentionSetCommand) Run(ctx context.Context) error {
 	var status retention.Status
 	form := buildRemovalForm(c.Confirm, map[string]*string{"readings": c.Readings, "rollups": c.Rollups})
 	form["directions"] = c.Directions
-	c.deferUnresponsiveURLs(ctx, readyPath)
+	flags := c.prepareMetadataChange(ctx)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	if err := c.postWatched(ctx, "/api/v1/retention", form, true, &status); err != nil {
+	if err := flags.postWatched(ctx, "/api/v1/retention", form, true, &status); err != nil {
 		return err
 	}
 	if !status.Applied {

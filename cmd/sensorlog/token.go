@@ -26,7 +26,7 @@ type tokenCommand struct {
 
 // printIssuedToken posts form to path, and prints nothing but the new secret on stdout.
 func (f clientFlags) printIssuedToken(ctx context.Context, path string, form url.Values) (secret string, err error) {
-	body, err := f.prepareChange(ctx, readyPath).sendRequest(ctx, http.MethodPost, path, form, operationTimeout)
+	body, err := f.prepareMetadataChange(ctx).sendRequest(ctx, http.MethodPost, path, form, operationTimeout)
 	if err != nil {
 		return "", err
 	}

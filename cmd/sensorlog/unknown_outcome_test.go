@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -71,5 +72,63 @@ func TestNodeOrTokenChangeOfUnknownOutcomeIsNotRepeated(t *testing.T) {
 				t.Errorf("%s, %s: actual %v after %d requests to the second URL, expected an unknown outcome after none", name, faultName, err, count)
 			}
 		}
+	}
+}
+
+// A partitioned node passes /health, and fails a change with an unknown outcome. No node is ready while a shard has no leader.
+func TestChangeIsNotSentToAPartitionedNode(t *testing.T) {
+	var flags clientFlags
+	var postCounts [2]atomic.Int32
+	for index, isPartitioned := range []bool{true, false} {
+		flags.URL = append(flags.URL, startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
+			isPost := request.Method == http.MethodPost
+			if isPost {
+				postCounts[index].Add(1)
+			}
+			if request.URL.Path == "/ready" || isPartitioned && (isPost || request.URL.Path == tokensPath) {
+				response.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			fmt.Fprintf(response, `{"applied":true,"nodes":[{"name":"n1","reachable":%t},{"name":"n2","reachable":%t}]}`, isPartitioned, !isPartitioned)
+		}))
+	}
+	node := nodeFlags{flags, "n2"}
+	for name, command := range map[string]interface{ Run(context.Context) error }{
+		"node activate":        &nodeActivateCommand{node},
+		"node drain":           &nodeDrainCommand{evictionFlags{nodeFlags: node}},
+		"node remove":          &nodeRemoveCommand{evictionFlags{nodeFlags: node}},
+		"node vouch --confirm": &nodeVouchCommand{clientFlags: flags, Node: "n2", Confirm: true},
+		"token create":         &tokenCreateCommand{clientFlags: flags},
+		"token rotate":         &tokenRotateCommand{flags, "id", "1d"},
+		"retention set":        &retentionSetCommand{clientFlags: flags, Readings: new("30d")},
+		"delete --confirm":     &deleteCommand{clientFlags: flags, Confirm: true},
+	} {
+		err := command.Run(t.Context())
+		if counts := [2]int32{postCounts[0].Swap(0), postCounts[1].Swap(0)}; err != nil || counts != [2]int32{0, 1} {
+			t.Errorf("%s: actual %v after %v POST requests per URL, expected a success after [0 1]", name, err, counts)
+		}
+	}
+}
+
+// A repetition at a failed proxy or a paused node would turn a definite failure into an unknown outcome.
+func TestRejectedChangeIsNotRepeatedAtAnUnhealthyURL(t *testing.T) {
+	var repetitionCount atomic.Int32
+	flags := clientFlags{URL: []string{
+		startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				response.WriteHeader(http.StatusServiceUnavailable)
+			}
+			_, _ = io.WriteString(response, `{"message":"nothing was changed: node n2 is unreachable"}`) // The client reports a failure.
+		}),
+		startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				repetitionCount.Add(1)
+			}
+			response.WriteHeader(http.StatusBadGateway)
+		}),
+	}}
+	err := (&tokenCreateCommand{clientFlags: flags}).Run(t.Context())
+	if err == nil || strings.Contains(err.Error(), "outcome is unknown") || repetitionCount.Load() != 0 {
+		t.Errorf("actual %v after %d POST requests to the second URL, expected a definite failure after none", err, repetitionCount.Load())
 	}
 }

@@ -24,7 +24,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if c.Concurrency < 1 {
 		return fmt.Errorf("--concurrency is %d, expected at least 1", c.Concurrency)
 	}
-	c.deferUnresponsiveURLs(ctx, readyPath)
+	c.deferUnresponsiveURLs(ctx, probeReadiness)
 	if len(c.Shard) == 0 {
 		status, err := c.fetchStatus(ctx)
 		if err != nil {

@@ -49,8 +49,10 @@ func (c *nodeVouchCommand) requestVouch(ctx context.Context) (metadata.VouchAllR
 	var result metadata.VouchAllResult
 	action := fmt.Sprintf("vouch?confirm=%t", c.Confirm)
 	flags := c.clientFlags
-	if c.Confirm {
-		flags = c.prepareChange(ctx, healthPath)
+	if c.Confirm && c.All {
+		flags = c.prepareChange(ctx, probeHealth)
+	} else if c.Confirm {
+		flags = c.prepareChange(ctx, probeHealth, newReachabilityProbe(c.Node))
 	}
 	if c.All {
 		err := flags.callAdmin(ctx, http.MethodPost, "/api/v1/"+action, operationTimeout, &result)

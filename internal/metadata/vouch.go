@@ -91,7 +91,7 @@ func (a *Agent) Vouch(ctx context.Context, name string, isConfirmed bool) (Vouch
 	}
 	report, err := a.reportProcedure.call(ctx, node.ID, operationTimeout, struct{}{})
 	if err != nil {
-		return VouchResult{}, fmt.Errorf("node %q: %w", name, err)
+		return VouchResult{}, fmt.Errorf("nothing was changed: node %q: %w", name, err)
 	}
 	result := planVouch(name, report, true)
 	if len(result.Shards) == 0 && len(result.Refusals) > 0 {

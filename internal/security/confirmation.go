@@ -76,16 +76,17 @@ func (s *TokenStore) runConfirmation(ctx context.Context) error {
 // announceFirstToken makes sure that no node can start and confirm, without the metadata group, that there is no token.
 // It precedes the token, because a failure afterwards would lose the only admin secret.
 func (s *TokenStore) announceFirstToken(ctx context.Context) error {
+	const requirement = "the first token of a cluster without --tls-dir needs all nodes but one whose process is stopped"
 	// An announcement without a token makes restarts depend on the metadata group, so a predictable failure leaves none.
-	err := s.cluster.ReplicateMap(ctx)
-	if err == nil {
-		err = s.cluster.UpdateRecord(ctx, announcementKey, func(string) (string, error) { return "true", nil })
+	if err := s.cluster.ReplicateMap(ctx); err != nil {
+		return fmt.Errorf("nothing was changed: %s: %w", requirement, err)
 	}
+	err := s.cluster.UpdateRecord(ctx, announcementKey, func(string) (string, error) { return "true", nil })
 	if err == nil {
 		err = s.cluster.ReplicateMap(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("the first token of a cluster without --tls-dir needs all nodes but one whose process is stopped: %w", err)
+		return fmt.Errorf("%s: %w", requirement, err)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package security
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,4 +99,27 @@ func (a *agentWithLostPeer) ReplicateMap(context.Context) error {
 		return errors.New("a node does not answer")
 	}
 	return nil
+}
+
+// agentWithPausedPeer fails ReplicateMap after successCount calls.
+type agentWithPausedPeer struct {
+	fakeAgent
+	successCount int
+}
+
+func (a *agentWithPausedPeer) ReplicateMap(context.Context) error {
+	if a.successCount--; a.successCount < 0 {
+		return errors.New("a node does not answer")
+	}
+	return nil
+}
+
+// The command recognizes a definite failure by the prefix of its message.
+func TestFirstTokenFailsDefinitelyOnlyBeforeItsAnnouncement(t *testing.T) {
+	for successCount, isDefinite := range []bool{true, false} {
+		store := NewTokenStore(&agentWithPausedPeer{fakeAgent{group: &fakeGroup{}}, successCount}, false)
+		if _, err := store.Create(t.Context(), Admin, ""); err == nil || strings.HasPrefix(err.Error(), "nothing was changed:") != isDefinite {
+			t.Errorf("successCount %d: Create returned %v, expected a failure that is definite: %t", successCount, err, isDefinite)
+		}
+	}
 }
