@@ -125,6 +125,71 @@ func TestOppositeValuesOfDifferentKindsCancelExactly(t *testing.T) {
 	requireFarmTotals(t, cluster.Services[0], aggregate.FunctionSum, 1e9, 2*secondCount, 0)
 }
 
+// Some of these values are also the float64 nearest to a decimal of about 15 digits.
+func TestBinaryFractionsCancelExactly(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		bitCount, turbineCount int
+		smallReading           float64
+	}{
+		{"one reading in each series", 52, 4, 0},
+		{"two readings in each series", 35, 2, 0},
+		{"one series", 35, 1, 0},
+		{"small reading", 35, 3, 1e-15},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			cluster := querytest.NewCluster(t, threeNodes)
+			random := rand.New(rand.NewPCG(4, 0))
+			const secondCount = 400
+			for second := range int64(secondCount) {
+				exponent := -16 - random.IntN(32)
+				left, right := math.Ldexp(float64(random.Int64N(1<<test.bitCount)), exponent), math.Ldexp(float64(random.Int64N(1<<test.bitCount)), exponent)
+				for index, value := range []float64{left, right, -left - right, test.smallReading} {
+					writeFarmReading(cluster, 0, index%test.turbineCount, origin+second*1e9+int64(index), value)
+				}
+			}
+			requireFarmTotals(t, cluster.Services[0], aggregate.FunctionSum, 1e9, secondCount, test.smallReading)
+		})
+	}
+}
+
+// The bucket has no reading, and the large values cancel on a worker, a relay or the coordinator.
+func TestValuesFromOutsideTheBucketCancelInAGroup(t *testing.T) {
+	for _, nodeCount := range []int{1, 3, 40} {
+		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: nodeCount, ShardCount: nodeCount})
+		const farmCount = 12
+		for farm := range farmCount {
+			for turbine, value := range []float64{9e8 + 0x3p-20, -7e8, -2e8} {
+				writeFarmReading(cluster, farm, turbine, origin, value)
+				writeFarmReading(cluster, farm, turbine, origin+hour, value)
+			}
+		}
+		const step, bucketCount = 7e8, aggregate.MaxChunkBuckets/4 + 1
+		request := makeRequest(t, "power")
+		request.Range = row.TimeRange{Min: (origin/step + 1) * step, Max: (origin/step+1+bucketCount)*step - 1}
+		for _, isLinear := range []bool{false, true} {
+			aggregation := aggregate.Aggregation{
+				Bucketing: aggregate.Bucketing{Step: step}, Functions: []aggregate.Function{aggregate.FunctionTimeWeightedMean},
+				Grouping: &aggregate.Grouping{Labels: []string{"farm"}}, MaxGap: time.Hour, Linear: isLinear,
+			}
+			actualCount := 0
+			err := cluster.Services[0].Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
+				actualCount += len(buckets)
+				for _, bucket := range buckets {
+					mean, _ := aggregation.Evaluate(aggregate.FunctionTimeWeightedMean, &bucket)
+					if !(math.Abs(mean.Float64()/0x1p-20-1) <= 1e-12) || bucket.CoveredNanoseconds != 3*step || bucket.Count != 0 {
+						return fmt.Errorf("bucket %+v has the mean %v, expected 2^-20 over 2.1 s and no reading", bucket, mean.Float64())
+					}
+				}
+				return nil
+			})
+			if err != nil || actualCount != farmCount*bucketCount {
+				t.Errorf("%d nodes with Linear = %t returned %d of %d buckets and the error %v", nodeCount, isLinear, actualCount, farmCount*bucketCount, err)
+			}
+		}
+	}
+}
+
 // The remainders of only some series would not cancel.
 func TestGroupIgnoresRemaindersIfANodeSendsNone(t *testing.T) {
 	cluster := startRewritingCluster(t, func(request []byte) []byte {
