@@ -58,6 +58,8 @@ type usage struct {
 	busyCount atomic.Int64
 	// isInHandler means that net/http reads a body, not a header.
 	isInHandler atomic.Bool
+	// isAnswering lasts from the start of a handler until net/http waits for the next request.
+	isAnswering atomic.Bool
 }
 
 func (u *usage) grow(sizeBytes int64, isHeader bool) error {
@@ -212,6 +214,13 @@ func (s *Server) trackHandovers(standard *http.Server) {
 		if state == http.StateClosed || state == http.StateHijacked {
 			s.endHandover(socket)
 		}
+		if state == http.StateIdle {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if owner := s.handedOver[socket]; owner != nil {
+				owner.usage.isAnswering.Store(false)
+			}
+		}
 	}
 	standard.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		owner := request.Context().Value(connectionKey{}).(*connection)
@@ -220,6 +229,7 @@ func (s *Server) trackHandovers(standard *http.Server) {
 			body.markComplete()
 		}
 		owner.usage.isInHandler.Store(true)
+		owner.usage.isAnswering.Store(true)
 		defer func() {
 			body.endRequest()
 			owner.usage.releaseHeader()

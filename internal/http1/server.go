@@ -12,6 +12,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -231,6 +232,11 @@ func (s *replaySocket) Read(dst []byte) (int, error) {
 		if count > 0 && !s.owner.usage.isInHandler.Load() && s.owner.chargeHeader(count) != nil {
 			s.Close()
 			return 0, net.ErrClosed
+		}
+		// net/http would answer a header that times out in mid-line with 400, on which collectors discard their batch.
+		// Its reads of one byte only watch for a disconnect, and always end with a timeout.
+		if len(dst) > 1 && errors.Is(err, os.ErrDeadlineExceeded) && !s.owner.usage.isAnswering.Load() {
+			s.Close()
 		}
 		return count, err
 	}
