@@ -36,8 +36,6 @@ type cluster struct {
 	scheme     string
 	seeds      []*node
 
-	bodySuspicionDelay time.Duration
-
 	session            atomic.Pointer[session]
 	handshake          singleflight.Group
 	selection          clusterSelection // Guarded by handshake.
@@ -60,7 +58,7 @@ func newCluster(config *Config) (*cluster, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("no URL is given")
 	}
-	c := &cluster{config: config, scheme: "http", bodySuspicionDelay: defaultBodySuspicionDelay, saveSelection: func(clusterSelection) error { return nil }}
+	c := &cluster{config: config, scheme: "http", saveSelection: func(clusterSelection) error { return nil }}
 	for _, address := range config.URLs {
 		parsed, err := url.Parse(address)
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {

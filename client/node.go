@@ -22,8 +22,6 @@ import (
 const (
 	// A request without an answer after suspicionDelay makes the client ping its node.
 	suspicionDelay = 500 * time.Millisecond
-	// defaultBodySuspicionDelay replaces suspicionDelay within the answer to a read. That cannot be retried, so it outlasts a short pause.
-	defaultBodySuspicionDelay = 10 * time.Second
 	// pingMargin is how much later than another node a healthy node may answer a ping.
 	pingMargin = time.Second
 	// A node that is down is pinged at most once per probeInterval, for at most probeTimeout.
@@ -71,9 +69,11 @@ var errUnresponsive = errors.New("the node does not answer pings, although anoth
 func (c *cluster) call(parent context.Context, target *node, request call, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	stopWatchdog := c.startWatchdog(ctx, target, suspicionDelay, cancel)
+	waiting, stopWaiting := context.WithCancel(ctx)
+	watchdog := time.AfterFunc(suspicionDelay, func() { c.watchNode(waiting, target, cancel) })
 	response, err := c.send(ctx, target, request)
-	stopWatchdog()
+	watchdog.Stop()
+	stopWaiting()
 	if err != nil {
 		if _, answered := errors.AsType[*StatusError](err); !answered && !errors.Is(parent.Err(), context.Canceled) {
 			target.isUp.Store(false)
@@ -82,29 +82,7 @@ func (c *cluster) call(parent context.Context, target *node, request call, consu
 	}
 	defer response.Body.Close()
 	target.isUp.Store(true)
-	if !request.isRead {
-		return consume(response.Body)
-	}
-	body := response.Body
-	return consume(readerFunc(func(buffer []byte) (int, error) {
-		stopBodyWatchdog := c.startWatchdog(ctx, target, c.bodySuspicionDelay, cancel)
-		defer stopBodyWatchdog()
-		return body.Read(buffer)
-	}))
-}
-
-type readerFunc func(buffer []byte) (int, error)
-
-func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
-
-// startWatchdog runs watchNode from the end of delay until stop is called.
-func (c *cluster) startWatchdog(ctx context.Context, target *node, delay time.Duration, abort context.CancelCauseFunc) (stop func()) {
-	waiting, stopWaiting := context.WithCancel(ctx)
-	watchdog := time.AfterFunc(delay, func() { c.watchNode(waiting, target, abort) })
-	return func() {
-		watchdog.Stop()
-		stopWaiting()
-	}
+	return consume(response.Body)
 }
 
 func (c *cluster) send(ctx context.Context, target *node, request call) (*http.Response, error) {

@@ -1,12 +1,11 @@
-# A read of the Go client hung if its node was paused in mid-answer
+# A read of the Go client waits for a paused node (open)
 
-**Found by** an independent model's test on real processes. `Readings` without a deadline yielded neither a result nor an error for as long as the pause lasted.
+**Found by** an independent model's test of the Go client: a read without a deadline blocked for 400 s after its node was paused in mid-answer.
 
-**Cause.** `cluster.call` stopped its watchdog when the response header arrived.
+**Cause.** The watchdog that pings a silent node stops at the response header.
 
-**Fix.** The watchdog also starts when a read of the body has blocked for 10 s. As before, it aborts only if the node ignores pings while another answers. The same read ends with an error after 11.5 s.
-The header's delay of 0.5 s was rejected without a trial: a started read is not retried, so a pause of 2 s would fail reads that used to complete.
+**A failed attempt,** a91cbb7, also ran the watchdog once a read of the body had blocked for 10 s. That ended the read after 11.5 s.
+Another model then showed that behind deploy/nginx.conf it aborted a healthy, slow read whenever a different node was paused, because the proxy passed the ping to that node. A pause of 2.5 s could abort one too.
+A begun read cannot be retried, and the wait costs only time, so the change was reverted. A fix needs a signal from the node that serves the read.
 
-**Test.** `TestStalledAnswerIsAbortedOnlyIfAnotherNodeAnswersPings`.
-
-**Cost.** A timer and a context per read of the body. A read no longer outlasts a pause of over 11 s. A client that reaches only one address still needs a deadline.
+**Test.** `TestKnownIssueReadWaitsForANodePausedInMidAnswer`.
