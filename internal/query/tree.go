@@ -131,15 +131,7 @@ func (e *pageEncoder) newGroupVisitor(needed aggregate.Statistics) BucketsVisito
 	return func(series *Series, buckets []aggregate.Bucket) error {
 		e.setSource(series.Key)
 		e.setSeries(string(series.Name))
-		if err := e.appendBuckets(buckets, needed); err != nil {
-			return err
-		}
-		for chunk := range slices.Chunk(aggregate.ListSpanPartials(buckets, needed), aggregate.MaxChunkBuckets) {
-			if err := e.appendBuckets(chunk, needed); err != nil {
-				return err
-			}
-		}
-		return nil
+		return e.appendBuckets(buckets, needed)
 	}
 }
 

@@ -33,19 +33,12 @@ func (s *CompensatedSum) Total() float64 { return s.Sum + s.Compensation }
 // DecimalSum adds decimals by their mantissas, as summaries do, so that 0.1, 0.2 and -0.3 give 0. Its index is the scale.
 type DecimalSum [row.MaxScale + 1]CompensatedSum
 
-// lowSignificandMask selects the bits of a float64 after its first 36 significant ones. If those are 0, it is added as a binary
-// fraction: a long decimal rounds to up to a tenth of such floats, but only one long decimal in 2^17 rounds to one.
-const lowSignificandMask = 1<<17 - 1
-
 // AddNumber adds number times factor, which is a power of two.
 func (s *DecimalSum) AddNumber(number Number, factor float64) {
 	// The kind of a float depends on the notation in which it was written. Equal floats must add the same amount.
 	isShortDecimal := number.Kind <= row.MaxScale && max(int64(number.Bits), -int64(number.Bits)) <= row.MaxShortMantissa
 	if !isShortDecimal && number.Kind.Type() == row.TypeFloat {
-		number = Number{row.KindFloat64, math.Float64bits(number.Float64())}
-		if number.Bits&lowSignificandMask != 0 {
-			number.Kind, number.Bits = row.CompactFloat(number.Float64())
-		}
+		number.Kind, number.Bits = row.CompactFloat(number.Float64())
 	}
 	if number.Kind <= row.MaxScale {
 		s[number.Kind].AddValue(float64(int64(number.Bits)) * factor)

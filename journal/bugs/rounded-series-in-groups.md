@@ -51,35 +51,22 @@ A sum and its remainder hold about 30 digits together.
 
 **Cost.** One conversion per such reading in a canceling bucket or rollup, not measured. Decimals of 16 digits, and some of 15, are now added there as their float64 values.
 
-## Values from outside the bucket canceled unnoticed
+## Open: values from outside the bucket cancel unnoticed
 
 The same test found that a group's integral is 0 instead of 1e-8 if two series hold 9e8 and -9e8 from before the bucket. Earlier releases also give 0.
 The coordinator detects cancellation from the extremes and means of partial groups, and their records lack `integratedSpan`.
+Test: `TestKnownIssueHeldValuesCancelUnnoticedInAGroup`.
 
-**Fix.** Where a bound of that span is over twice what the record shows, the sender adds two partial buckets that have the bound as their mean and add up to 0 (`ListSpanPartials`).
-Receivers are unchanged, so the guess that this needs a new record type was wrong. Tests: `TestCancellationOfHeldValuesInAGroup`, `TestValuesFromOutsideTheBucketCancelInAGroup`.
+**An open regression,** found by an independent model's test: for a, b and -(a+b) as multiples of 2^-16, 26 of 1,000 group sums differ from 0, by up to 3.1e-13. They were 0 before.
+It is the price of making 0.1 + 0.2 - 0.3 equal 0. Both errors are under one ulp of the largest reading, but the earlier one dropped whole small readings, so the fix stays. `TestKnownIssueBinaryFractionsDoNotCancelExactly`.
 
-| Rejected, by reading | Problem |
-|---|---|
-| Send the span as the extremes of an empty bucket | It gives unused fields of the protocol a meaning |
-| Separate partial groups for each sign | Twice the memory, and it misses a series that changes its sign |
+## A failed attempt at both
 
-**Checks.** A comparison with exact fractions on five processes had 60 mismatches in 701,130 buckets before, and none in 531,740 after.
-Beside two nodes of 3d44c85 or of ef75215, every node gave exact integrals, coverages and counts for groups that do not cancel.
+999cc14 sent the span of held values as pairs of partial buckets that add up to 0, and added floats of up to 36 significant bits without converting them to decimals.
+Both known cases became exact: a comparison with fractions went from 60 mismatches in 701,130 buckets to none in 531,740. An independent model's test then found three regressions, so it was reverted:
 
-**Cost.** Three nodes on two cores, 50 groups of 20 series of both signs, 1,000 steps that all lack readings: medians of 0.30 to 0.31 s before and 0.56 to 0.69 s after, in three alternating runs.
+- Held decimals like 1200.1, 300.2 and -1500.3 had an integral of -3.4e-11 instead of 0, in 195 of 300 random triples. The remainders of integrals use the floats, and those of sums the decimals.
+- Held 1e300, -1e300 and 5 gave 0 instead of 3,000, because a pair absorbed the scaled integral.
+- One in 2^17 long decimals no longer canceled, not even against its own negation in another notation.
 
-## Regression: binary fractions did not cancel
-
-**Found by** an independent model's test: for a, b and -(a+b) as multiples of 2^-16, 26 of 1,000 group sums differed from 0, by up to 3.1e-13. They were 0 at 3d44c85.
-
-**Cause.** So that 0.1 + 0.2 - 0.3 is 0, `DecimalSum` adds the decimal that rounds to a float. Some binary fractions have one of about 15 digits by chance.
-
-**Fix, in part.** A float of up to 36 significant bits is added as it is, unless a decimal of up to 9 digits rounds to it. A group whose series have one reading each in the bucket
-has the sum 0 if those floats do. Tests: `TestFixedPointReadingsCancelExactly`, `TestBinaryFractionsCancelExactly`.
-
-**Cost.** By calculation, one in 2^17 decimals of 10 or more digits is now added as its float64.
-
-**Still open.** Longer floats, with several in one series, can leave about one ulp of a reading: `TestKnownIssueComputedFloatsDoNotCancelADecimal`.
-No rule for single values can fix that, since 0.1 must be a decimal beside 0.2 and -0.3, and a float beside a computed difference. Each series would have to send both remainders, in a new record.
-Returning 0 whenever the rounded sums cancel would lose 1e-8 beside 9e8 again.
+No rule for single values can serve both kinds: 0.1 must be a decimal beside 0.2 and -0.3, and a float beside a computed difference. Each series would have to send both remainders, in a new record.

@@ -73,18 +73,7 @@ func (t *seriesTotal) correctTotal(uncorrected float64) float64 {
 	}
 }
 
-type bucketTotals struct {
-	sum, integral   seriesTotal
-	maxReadingCount uint64 // The greatest Bucket.Count of a series.
-}
-
-func (t *bucketTotals) correctSum(uncorrected float64) float64 {
-	// The sum of one reading is exact. Its remainder only converts it to a decimal, and floats that cancel need no conversion.
-	if t.maxReadingCount == 1 && t.sum.rounded.Total() == 0 {
-		return 0
-	}
-	return t.sum.correctTotal(uncorrected)
-}
+type bucketTotals struct{ sum, integral seriesTotal }
 
 // CancelingBuckets adds up, from single series, the buckets of groups whose readings cancel.
 type CancelingBuckets struct {
@@ -122,7 +111,6 @@ func (c *CancelingBuckets) AddSeries(key, name []byte, buckets []Bucket) {
 			sumRemainder, integralRemainder := bucket.Remainders()
 			if bucket.Count > 0 {
 				totals.sum.addTerm(bucket.Sum, sumRemainder)
-				totals.maxReadingCount = max(totals.maxReadingCount, bucket.Count)
 			}
 			totals.integral.addTerm(bucket.Integral, integralRemainder)
 		}
@@ -158,7 +146,7 @@ func (c *CancelingBuckets) CorrectGroups(groups []*Group) {
 			bucket := &group.Buckets[index]
 			totals := c.totals[bucketID{groupHash, bucket.Start}]
 			if totals != nil && !bucket.IsScaled {
-				bucket.Sum = totals.correctSum(bucket.Sum)
+				bucket.Sum = totals.sum.correctTotal(bucket.Sum)
 			}
 			if totals != nil && !bucket.IsIntegralScaled {
 				bucket.Integral = totals.integral.correctTotal(bucket.Integral)
