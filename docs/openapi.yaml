@@ -433,7 +433,7 @@ paths:
       summary: Move all replicas off a node
       x-roles: [admin]
       responses:
-        "200": {description: The intent is committed; replicas move afterwards, content: {application/json: {}}}
+        "200": {description: The intent is committed and in every status from `map_version` on; replicas move afterwards, content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{name}/remove:
@@ -443,7 +443,7 @@ paths:
       summary: Drain a node and delete it from the cluster
       x-roles: [admin]
       responses:
-        "200": {description: The intent is committed; replicas move afterwards, content: {application/json: {}}}
+        "200": {description: The intent is committed and in every status from `map_version` on; replicas move afterwards, content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{name}/activate:
@@ -453,7 +453,7 @@ paths:
       summary: Cancel a drain
       x-roles: [admin]
       responses:
-        "200": {description: The intent is committed; replicas move afterwards, content: {application/json: {}}}
+        "200": {description: The intent is committed and in every status from `map_version` on; replicas move afterwards, content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{name}/vouch:

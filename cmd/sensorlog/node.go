@@ -48,9 +48,16 @@ func (f nodeFlags) post(ctx context.Context, action string, result any) error {
 	return f.callAdmin(ctx, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(f.Node)+"/"+action, operationTimeout, result)
 }
 
-func (f nodeFlags) changeState(ctx context.Context, action string) error {
-	f.clientFlags = f.prepareMetadataChange(ctx)
-	return f.post(ctx, action, new(any))
+// changeState returns the version of a cluster map that has the change, or zero from a release before 0.5.0.
+// It leaves f.URL in the order that the probes have chosen.
+func (f *nodeFlags) changeState(ctx context.Context, action string) (mapVersion uint64, err error) {
+	prepared := nodeFlags{f.prepareMetadataChange(ctx), f.Node}
+	f.URL = prepared.URL
+	var reply struct {
+		MapVersion uint64 `json:"map_version"`
+	}
+	err = prepared.post(ctx, action, &reply)
+	return reply.MapVersion, err
 }
 
 type evictionFlags struct {
@@ -61,9 +68,10 @@ type evictionFlags struct {
 // evict requests action, and waits until the node has finalState or has left the cluster.
 func (f evictionFlags) evict(ctx context.Context, action string, finalState metadata.NodeState) error {
 	status, err := f.fetchStatus(ctx)
-	if err == nil {
-		err = f.changeState(ctx, action)
+	if err != nil {
+		return err
 	}
+	minVersion, err := f.changeState(ctx, action)
 	if err != nil || !f.Wait {
 		return err
 	}
@@ -77,7 +85,7 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState meta
 	firstVersion := status.MapVersion
 	lastProgress := ""
 	for {
-		status, err = f.fetchStatus(ctx)
+		status, err = f.waitForMapVersion(ctx, minVersion)
 		if err != nil {
 			return fmt.Errorf("the request to %s %s has succeeded, but its progress is unknown; check `sensorlog status` at another node: %w", action, f.Node, err)
 		}
@@ -101,6 +109,19 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState meta
 	}
 }
 
+// waitForMapVersion returns the first status whose map has at least minVersion.
+func (f clientFlags) waitForMapVersion(ctx context.Context, minVersion uint64) (metadata.Status, error) {
+	for {
+		status, err := f.fetchStatus(ctx)
+		if err != nil || status.MapVersion >= minVersion {
+			return status, err
+		}
+		if err := sleep(ctx, 250*time.Millisecond); err != nil {
+			return status, err
+		}
+	}
+}
+
 type nodeDrainCommand struct{ evictionFlags }
 
 func (c *nodeDrainCommand) Run(ctx context.Context) error {
@@ -114,7 +135,8 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error { return c.evict(ctx,
 type nodeActivateCommand struct{ nodeFlags }
 
 func (c *nodeActivateCommand) Run(ctx context.Context) error {
-	return c.changeState(ctx, "activate")
+	_, err := c.changeState(ctx, "activate")
+	return err
 }
 
 var errNotConfirmed = errors.New("nothing was changed; repeat the command with --confirm to proceed")

@@ -42,7 +42,7 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *se
 	} {
 		routes.addNative("POST /api/v1/nodes/{name}/"+action, roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
 			err := agent.SetNodeState(request.Context(), request.PathValue("name"), state)
-			writeResult(response, map[string]metadata.NodeState{"state": state}, err)
+			writeResult(response, map[string]any{"state": state, "map_version": agent.Map().Version}, err)
 		})
 	}
 	routes.addNative("POST /api/v1/nodes/{name}/vouch", roleAdmin, []string{"confirm"}, func(response http.ResponseWriter, request *http.Request) {

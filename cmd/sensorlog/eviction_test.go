@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/metadata"
+)
+
+func TestEvictionIgnoresAMapFromBeforeTheRequest(t *testing.T) {
+	for _, test := range []struct {
+		action     string
+		finalState metadata.NodeState
+		finalNodes string
+	}{{"remove", "", ""}, {"drain", metadata.NodeDrained, `{"name":"n5","state":"drained"}`}} {
+		staleStatus := fmt.Sprintf(`{"map_version":3,"nodes":[%s]}`, test.finalNodes)
+		partitionedURL := startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/api/v1/cluster" {
+				response.WriteHeader(http.StatusServiceUnavailable)
+			}
+			fmt.Fprint(response, staleStatus)
+		})
+		// The first status after the request is stale, as behind a proxy.
+		statuses := []string{staleStatus, `{"map_version":7,"nodes":[{"name":"n5","state":"draining"}]}`, fmt.Sprintf(`{"map_version":8,"nodes":[%s]}`, test.finalNodes)}
+		var isRequested atomic.Bool
+		var pollCount atomic.Int32
+		proxyURL := startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.Method == http.MethodPost:
+				isRequested.Store(true)
+				fmt.Fprint(response, `{"map_version":7}`)
+			case isRequested.Load():
+				fmt.Fprint(response, statuses[min(int(pollCount.Add(1)), len(statuses))-1])
+			default:
+				fmt.Fprint(response, `{}`)
+			}
+		})
+		flags := evictionFlags{nodeFlags{clientFlags{URL: []string{partitionedURL, proxyURL}}, "n5"}, true}
+		if err := flags.evict(t.Context(), test.action, test.finalState); err != nil || int(pollCount.Load()) != len(statuses) {
+			t.Errorf("%s returned %v after %d polls of the second URL, expected nil after %d", test.action, err, pollCount.Load(), len(statuses))
+		}
+	}
+}
