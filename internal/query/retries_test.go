@@ -113,10 +113,7 @@ func TestFollowerReadOnADamagedReplicaNeedsNoLeader(t *testing.T) {
 	if err := damaged.Services[0].Readings(t.Context(), request, discardReadings); !errors.Is(err, query.ErrUnavailable) {
 		t.Fatalf("the damaged replica alone returned %v, expected ErrUnavailable", err)
 	}
-	damaged.Services[0].WrapEngine(func(damagedEngine query.Engine) query.Engine {
-		cluster.Services[0].WrapEngine(func(query.Engine) query.Engine { return damagedEngine })
-		return damagedEngine
-	})
+	cluster.Services[0].WrapEngine(func(query.Engine) query.Engine { return damaged.Services[0].GetEngine() })
 	requireCompleteReadings(t, cluster.Services[0], written, request)
 }
 
