@@ -131,7 +131,10 @@ type Agent struct {
 
 	getRetentionProblem atomic.Pointer[func() RetentionProblem]
 
-	registrations     []func()
+	registrations []func()
+	// isInitialized is set once NewAgent has set all fields. Peers reach checkPeer before that.
+	isInitialized atomic.Bool
+
 	helloProcedure    *procedure[helloRequest, helloReply]
 	joinProcedure     *procedure[joinRequest, []byte]
 	pushProcedure     *procedure[pushRequest, struct{}]
@@ -193,6 +196,7 @@ func NewAgent(config Config) (*Agent, error) {
 	for _, register := range a.registrations {
 		register()
 	}
+	a.isInitialized.Store(true)
 	a.registerMetrics(config.Registerer)
 	return a, nil
 }

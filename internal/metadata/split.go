@@ -140,6 +140,9 @@ func (a *Agent) stopWhenStale(ctx context.Context) {
 // checkPeer admits a connection or call from another node. The two sides of a split must exchange nothing but their maps.
 // So maps are compared first if the caller's may have forked, or if this node's map does not expect the caller and may be outdated.
 func (a *Agent) checkPeer(ctx context.Context, caller transport.Caller, path string) error {
+	if !a.isInitialized.Load() {
+		return errors.New("this node is still loading its identity")
+	}
 	a.recordContact(caller.Node)
 	if path == a.pushProcedure.path || path == a.reportProcedure.path {
 		return nil
