@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 )
@@ -41,5 +43,20 @@ func TestEvictionIgnoresAMapFromBeforeTheRequest(t *testing.T) {
 		if err := flags.evict(t.Context(), test.action, test.finalState); err != nil || int(pollCount.Load()) != len(statuses) {
 			t.Errorf("%s returned %v after %d polls of the second URL, expected nil after %d", test.action, err, pollCount.Load(), len(statuses))
 		}
+	}
+}
+
+func TestWaitForMapVersionPassesOverAStaleURL(t *testing.T) {
+	var flags clientFlags
+	for _, version := range []int{3, 7} {
+		flags.URL = append(flags.URL, startTestServer(t, func(response http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(response, `{"map_version":%d}`, version)
+		}))
+	}
+	currentURL := flags.URL[1]
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if status, err := flags.waitForMapVersion(ctx, 7); err != nil || status.MapVersion != 7 || flags.URL[0] != currentURL {
+		t.Errorf("actual version %d, error %v and URLs %v, expected version 7 with %s first", status.MapVersion, err, flags.URL, currentURL)
 	}
 }

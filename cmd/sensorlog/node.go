@@ -110,11 +110,16 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState meta
 }
 
 // waitForMapVersion returns the first status whose map has at least minVersion.
-func (f clientFlags) waitForMapVersion(ctx context.Context, minVersion uint64) (metadata.Status, error) {
-	for {
+// While the maps stay older, as at a partitioned node, it rotates f.URL.
+func (f *clientFlags) waitForMapVersion(ctx context.Context, minVersion uint64) (metadata.Status, error) {
+	const pollsPerURL = 8
+	for pollCount := 1; ; pollCount++ {
 		status, err := f.fetchStatus(ctx)
 		if err != nil || status.MapVersion >= minVersion {
 			return status, err
+		}
+		if pollCount%pollsPerURL == 0 {
+			f.URL = slices.Concat(f.URL[1:], f.URL[:1])
 		}
 		if err := sleep(ctx, 250*time.Millisecond); err != nil {
 			return status, err

@@ -8,7 +8,10 @@ For a node that had joined or been activated during the partition, the command p
 
 **Fix.** The wait uses the order of URLs that the change used. The reply to the change names a map version, and the wait ignores older maps. Nodes of earlier releases name none, so only the first part applies to them.
 
-**Test.** `TestEvictionIgnoresAMapFromBeforeTheRequest`.
+Another model then showed that the wait never ended if it fell back to the partitioned URL, so it now passes over a URL whose map stays older for 2 s.
+It still waits at a node that is partitioned after the request, until that node is reconnected.
+
+**Tests.** `TestEvictionIgnoresAMapFromBeforeTheRequest`, `TestWaitForMapVersionPassesOverAStaleURL`.
 
 ## Open: two regressions of the probes
 
