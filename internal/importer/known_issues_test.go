@@ -44,6 +44,31 @@ func TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval(t *testing.T) {
 	}
 }
 
+func TestKnownIssueLondonOverridesANameWithoutDaylightSaving(t *testing.T) {
+	for _, header := range []string{"Time (UTC - DST off)", "Time UTC (London Array)", "Time GMT - BST not applied"} {
+		var err error
+		if actual := parseContent(t, header+",power\n2024-07-14 12:00,1.5\n", Options{TimeZone: "Europe/London"}); strings.Contains(actual, "T11:00:00Z") {
+			err = fmt.Errorf("%s: actual\n%s\nexpected an error", header, actual)
+		}
+		knownissue.ExpectFailure(t, err)
+	}
+}
+
+func TestKnownIssueChecksOfTimesRefuseValidRows(t *testing.T) {
+	for content, options := range map[string]Options{
+		"date,turbine,description,power\n2024-07-14,K1,Stopped for 2h,1.5\n2024-07-15,K1,Running,2.5\n":                     {TimeZone: "UTC"},
+		"#datatype measurement,double,dateTime\nm,power,time\nm,1.5,2024-07-14T12:00-05:00\nm,2.5,2024-07-15T12:00-05:00\n": {},
+		"#datatype measurement,double,dateTime:2006-01-02 15:04:05\nm,power,time\nm,1.5,2024-07-14 10:00:00\nm,1.5,2024-07-14 10:00:10\n\n" +
+			"#datatype measurement,double,dateTime:2006-01-02\nm,power,time\nm,2.5,2024-07-15": {TimeZone: "UTC"},
+	} {
+		var err error
+		if actual := parseContent(t, content, options); !strings.Contains(actual, "power=2.5") {
+			err = fmt.Errorf("actual\n%s\nexpected the last reading", actual)
+		}
+		knownissue.ExpectFailure(t, err)
+	}
+}
+
 func TestKnownIssueCommentWithFurtherWordsMergesSources(t *testing.T) {
 	const content = "# Turbine K1 (north)\ntime,power\n2024-07-14T12:00:00Z,1.5\n# Turbine K2 (south)\n2024-07-14T12:10:00Z,2.5\n"
 	var err error

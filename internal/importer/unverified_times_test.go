@@ -10,17 +10,6 @@ func buildZoneCase(header, zone, expected string) layoutCase {
 	return layoutCase{name: header + " with zone " + zone, content: `"` + header + "\",power\n2024-07-14 12:00,1.5\n", options: Options{TimeZone: zone}, expected: expected}
 }
 
-func TestUnknownWordAfterZoneRefusesLondon(t *testing.T) {
-	var cases []layoutCase
-	for _, header := range []string{"Time (UTC, DST off)", "Time (UTC, DST=0)", "Time (GMT, non-DST)", "Time UTC (London Array)", "Time GMT - BST not applied"} {
-		cases = append(cases, buildZoneCase(header, "Europe/London", "seems to state the zone UTC;"), buildZoneCase(header, "UTC", "T12:00:00Z"))
-	}
-	for _, header := range []string{"Logger time (GMT/IST)", "time_gmt_bst_10min", "Time GMT/BST avg", "Time GMT or BST avg", "Time (GMT-BST) avg", "Time (GMT Summer Time)"} {
-		cases = append(cases, buildZoneCase(header, "Europe/London", "T11:00:00Z"))
-	}
-	checkLayoutCases(t, cases)
-}
-
 func TestQualifiedZoneNeedsConfirmation(t *testing.T) {
 	const refusal = "otherwise correct that text"
 	var cases []layoutCase

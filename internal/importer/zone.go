@@ -35,8 +35,6 @@ var (
 	zoneEndPattern = regexp.MustCompile(`^(\s*[\])]\s*([(\[].*)?)?$`)
 	// zoneBracketPattern matches the content of the innermost bracket around UTC or GMT.
 	zoneBracketPattern = regexp.MustCompile(`(?i)[(\[][^()\[\]]*(UTC|GMT)[^()\[\]]*`)
-	// londonWords may add the daylight saving of Europe/London to UTC or GMT.
-	londonWords = strings.Fields("ist dst london dublin lisbon")
 )
 
 const (
@@ -130,32 +128,15 @@ func findMentionedZone(name string) *time.Location {
 	if !hasWord(name, []string{"utc", "gmt"}) || shiftedZonePattern.MatchString(name) || negatedZonePattern.MatchString(name) {
 		return nil
 	}
-	if statesBritishZone(name) {
+	if britishZonePattern.MatchString(name) {
 		return findExactZone("Europe/London")
 	}
 	return time.UTC
 }
 
-// statesBritishZone reports whether name has a pair like GMT/BST. After a space or a dash, BST may instead start a phrase like "BST not applied".
-func statesBritishZone(name string) bool {
-	pair := britishZonePattern.FindString(name)
-	isOneTerm := strings.ContainsAny(pair, "/_") || hasWord(pair, []string{"or"}) || strings.Contains(name, pair+")") || strings.Contains(name, pair+"]")
-	return pair != "" && (isOneTerm || !hasUnknownWordAfterZone(name))
-}
-
 // mayMeanLondonZone reports whether the GMT of a name like "Time (GMT/IST)" may include daylight saving.
 func mayMeanLondonZone(name string) bool {
-	return (windowsGMTPattern.MatchString(name) || hasWord(name, londonWords)) && !hasWord(name, []string{"no", "not", "without"}) &&
-		!hasUnknownWordAfterZone(name) && !strings.ContainsAny(name, digitCharacters) // As in "DST=0".
-}
-
-// hasUnknownWordAfterZone reports whether a word after the UTC or GMT of name may negate daylight saving, as in "Time (UTC, DST off)".
-func hasUnknownWordAfterZone(name string) bool {
-	words := splitWords(name)
-	zoneIndex := slices.IndexFunc(words, func(word string) bool { return word == "utc" || word == "gmt" })
-	return !hasOnlyTimeWords(slices.DeleteFunc(words[zoneIndex+1:], func(word string) bool {
-		return slices.Contains(londonWords, word) || slices.Contains([]string{"bst", "or", "standard", "daylight", "summer"}, word)
-	}))
+	return (windowsGMTPattern.MatchString(name) || hasWord(name, []string{"ist", "dst", "london", "dublin", "lisbon"})) && !hasWord(name, []string{"no", "not", "without"})
 }
 
 // hasQualifiedZone reports whether name states a zone beside a second one, or in a bracket with an unknown word, as "Zeit (nicht UTC)" does.

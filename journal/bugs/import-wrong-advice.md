@@ -57,6 +57,7 @@ Each test failed before.
 Each test failed before.
 
 **Cost.** `Time (in UTC)` needs `--time-zone UTC`. A daily table like `date,city,temp` needs `--time-column` or `--tags`. One row a day like `T12:00-05:00` needs `--time-layout`, or in annotated CSV a `#datatype` with that layout.
+A text like `Stopped for 2h` beside dates needs `--time-column`. Such refusals name their cause, while the bug was silent, so the stops stay: `TestKnownIssueChecksOfTimesRefuseValidRows`.
 
 **Open.** `TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval`.
 
@@ -72,11 +73,10 @@ Each test failed before.
 
 **Cause.** Any `DST`, `London` or adjacent `BST` counted as daylight saving. Only the first two were checked, against three negations.
 
-**Fix.** They count only if no unknown word follows the UTC or GMT. A single term like `GMT/BST` or `(GMT-BST)` still means Europe/London.
+**A failed attempt,** in 0f76cc4, counted them only if no unknown word or digit followed. Another model's test showed that `Time (GMT with DST)` and `Timestamp 10min (GMT/IST)` then refused the right zone,
+and that the advised UTC stored wrong times. That is worse than accepting a wrong flag, so it was reverted.
 
-**Cost.** A name like `Time (GMT/IST) 10min` accepts only UTC, as in 3d44c85, and must be corrected for Europe/Dublin.
-
-**Test.** `TestUnknownWordAfterZoneRefusesLondon` failed before.
+**Open.** `TestKnownIssueLondonOverridesANameWithoutDaylightSaving`.
 
 ## Open: a comment with further words
 
