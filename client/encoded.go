@@ -3,7 +3,7 @@ package client
 import (
 	"fmt"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // AddEncodedRows appends named rows in the format of docs/formats/row.md, for programs

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 )
 
 // Addresses are reused, so an answer alone does not make a node a member of the client's cluster.

@@ -15,11 +15,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
-	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // namedCluster is a fakeCluster that identifies itself, and answers every read with its ID.

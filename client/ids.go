@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"unique"
 
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // maxCachedSeries is the number of series of one shard at which its cache starts anew.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // maxCachedRoutes is the number of routes at which the cache starts anew.

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func TestKnownIssueReadWaitsForANodePausedInMidAnswer(t *testing.T) {

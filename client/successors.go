@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 )
 
 // A refusal of one request says nothing about earlier attempts. So the client cancels the batch ID on a shard before it

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 )
 
 // statusTimeout bounds a request for the cluster's status on one node.

@@ -12,9 +12,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
+	"github.com/juniper-grid/sensorlog/internal/backup/s3"
 	"github.com/juniper-grid/sensorlog/internal/node"
-	"github.com/juniper-grid/sensorlog/internal/s3"
-	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // bucketLease is how long the lock of a crashed backup command lasts.

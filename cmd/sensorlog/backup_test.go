@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/consensus"
-	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 )
 
 func TestShardEpochsNeedEveryLeaderOfTheSameCluster(t *testing.T) {

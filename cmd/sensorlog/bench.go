@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/bench"
+	"github.com/juniper-grid/sensorlog/internal/tools/bench"
 )
 
 type benchCommand struct {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/security"
+	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 )
 
 const maxCertificateDays = 10000

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/juniper-grid/sensorlog/internal/retention"
+	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 )
 
 type deleteCommand struct {

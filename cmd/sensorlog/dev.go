@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/juniper-grid/sensorlog/internal/bench"
-	"github.com/juniper-grid/sensorlog/internal/localcluster"
 	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/tools/bench"
+	"github.com/juniper-grid/sensorlog/internal/tools/localcluster"
 )
 
 // maxListedNodeCount is the number of nodes that dev prints and asks for the status.

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/directory"
+	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 )
 
 // directoryTimeout exceeds the time that a node waits for a rebuild.

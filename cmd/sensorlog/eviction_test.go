@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 )
 
 func TestEvictionIgnoresAMapFromBeforeTheRequest(t *testing.T) {

@@ -21,8 +21,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/term"
 
-	"github.com/juniper-grid/sensorlog/internal/httpapi"
-	"github.com/juniper-grid/sensorlog/internal/retention"
+	"github.com/juniper-grid/sensorlog/internal/api/httpapi"
+	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 )
 
 // maxExportRepetitions bounds how often an export to a file starts again after the node has aborted its answer.

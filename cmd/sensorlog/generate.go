@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/bench"
-	"github.com/juniper-grid/sensorlog/internal/generator"
+	"github.com/juniper-grid/sensorlog/internal/tools/bench"
+	"github.com/juniper-grid/sensorlog/internal/tools/generator"
 )
 
 // workloadFlags select the synthetic fleet of generate and bench.

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/juniper-grid/sensorlog/client"
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/importer"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/tools/importer"
 )
 
 type importCommand struct {

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
-	"github.com/juniper-grid/sensorlog/internal/metadata"
-	"github.com/juniper-grid/sensorlog/internal/transport/transporttest"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/replication/transport/transporttest"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func TestKnownIssueRemovalCannotBeFollowedAtAnUncertifiedAddress(t *testing.T) {

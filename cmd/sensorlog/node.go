@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 // operationTimeout bounds a request that changes the cluster, on one node.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 )
 
 // n1 is the survivor of shard 0, n4 may have the only copy of an unlisted shard, and n5 has the only one of shard 3.

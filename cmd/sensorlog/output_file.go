@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // outputFile is a file that appears under its name only once it is complete and durable.

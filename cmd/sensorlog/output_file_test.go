@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 func TestOutputFileReplacesOnlyOnRequest(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/transport/transporttest"
+	"github.com/juniper-grid/sensorlog/internal/replication/transport/transporttest"
 )
 
 // startPausedAndRunningNodes returns flags that list the paused node first. It answers its first answerCount requests.

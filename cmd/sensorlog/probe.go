@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 )
 
 // urlProbe sends a read-only request to the only URL of flags. An error means that other URLs are preferable.

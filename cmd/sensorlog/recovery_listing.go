@@ -11,8 +11,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
-	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // The command keeps its latest listing of each cluster, because every node that has it may be down at the confirmation.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/retention"
+	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 )
 
 type retentionCommand struct {

@@ -14,10 +14,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/juniper-grid/sensorlog/internal/httpapi"
-	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/api/httpapi"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 	"github.com/juniper-grid/sensorlog/internal/node"
-	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
 
 // shutdownTimeout bounds each of the two phases of a shutdown: finishing requests, and handing over leadership.

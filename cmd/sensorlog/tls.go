@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/juniper-grid/sensorlog/internal/security"
+	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 )
 
 // serverTLSFlags are the credentials of a node.

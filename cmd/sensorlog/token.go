@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"github.com/juniper-grid/sensorlog/internal/security"
+	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 )
 
 const tokensPath = "/api/v1/tokens"

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 )
 
 func TestMissingDigestsAreSummarizedPerNode(t *testing.T) {

@@ -13,14 +13,14 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/juniper-grid/sensorlog/internal/consensus"
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/store"
-	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/vfs"
-	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
-	"github.com/juniper-grid/sensorlog/internal/wire"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
 // testEngine leads one shard, in an epoch after a forced recovery.

@@ -6,10 +6,10 @@ import (
 	"math"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
-	"github.com/juniper-grid/sensorlog/internal/segment"
-	"github.com/juniper-grid/sensorlog/internal/store"
-	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // newDamagedEngine returns an engine that has found a flipped bit in a data page of its only segment.

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/consensus"
-	"github.com/juniper-grid/sensorlog/internal/sharding"
-	"github.com/juniper-grid/sensorlog/internal/store"
-	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
 // recordRebuild applies the marker of a rebuild that has kept no turbine.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/juniper-grid/sensorlog/internal/store"
-	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // Prune removes all but the newest keepCount backups of the cluster that made the newest one, except those that

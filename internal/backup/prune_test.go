@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/vfs"
-	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
 // fakeBucket is a remoteFS with hooks. Each hook runs once, for the first path that contains its key.

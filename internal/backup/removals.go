@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // A bucket may execute a removal long after its sender has lost the lock. So Prune announces the files before it

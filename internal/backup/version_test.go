@@ -3,8 +3,8 @@ package backup
 import (
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
 // Releases before 0.5.0 restore only versions 1 and 2.

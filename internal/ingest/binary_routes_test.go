@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 )
 

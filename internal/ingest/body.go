@@ -12,7 +12,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/juniper-grid/sensorlog/internal/gunzip"
+	"github.com/juniper-grid/sensorlog/internal/ingest/gunzip"
 )
 
 // yieldBytes is the amount of input that a request decompresses or parses before it yields.

@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/linesplit"
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/ingest/linesplit"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // A shard records a batch under the greatest timestamp of the lines that parse, and after a cut string those differ between

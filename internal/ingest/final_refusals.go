@@ -1,10 +1,10 @@
 package ingest
 
 import (
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/directory"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // A shard records the refusal of a row of a batch with an ID. The row's turbine must therefore have a destination,

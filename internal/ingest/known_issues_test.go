@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func TestKnownIssueRetryWithRetentionPolicyAfterUpgrade(t *testing.T) {

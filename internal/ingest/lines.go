@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/linesplit"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/ingest/linesplit"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // lineParser converts line protocol to the rows of a batch. A line whose source and

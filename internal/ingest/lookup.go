@@ -3,7 +3,7 @@ package ingest
 import (
 	"unsafe"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 const (

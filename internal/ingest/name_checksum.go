@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // sortSlots returns the slots of indexes, ascending by field index.

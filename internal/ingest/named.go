@@ -8,8 +8,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"github.com/juniper-grid/sensorlog/internal/linesplit"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/ingest/linesplit"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 var (

@@ -1,9 +1,9 @@
 package ingest
 
 import (
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/wire"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
 // A deletion can drop a series whose IDs are cached, and a shard can lose it. Its leader then refuses the part, whose text is gone by then.

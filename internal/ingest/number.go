@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // maxDigits is the number of decimal digits that always fit a uint64.

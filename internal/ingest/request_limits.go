@@ -6,7 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // Rows with names are several times as large as rows with cached IDs. A client discards a batch that is too large, and its retry

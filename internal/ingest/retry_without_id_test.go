@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // The same three requests are also a write, a correction and its deliberate reversal, which must store 1.

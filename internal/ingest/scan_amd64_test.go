@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 func newPaddedText(text string) paddedText { return padText(slices.Grow([]byte(text), paddingBytes)) }

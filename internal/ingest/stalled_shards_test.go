@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	replicaengine "github.com/juniper-grid/sensorlog/internal/replica/engine"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	replicaengine "github.com/juniper-grid/sensorlog/internal/replication/replica/engine"
 )
 
 var _ stallReporter = (*replicaengine.Engine)(nil)

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"unsafe"
 
-	"github.com/juniper-grid/sensorlog/internal/gunzip"
+	"github.com/juniper-grid/sensorlog/internal/ingest/gunzip"
 )
 
 // paddingBytes is the number of readable bytes that follow a paddedText.

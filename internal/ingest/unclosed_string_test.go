@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 func TestLinesAfterUnclosedStringAreStored(t *testing.T) {

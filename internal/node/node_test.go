@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/memory"
-	"github.com/juniper-grid/sensorlog/internal/metadata"
-	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/replication/wal/waltest"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
 // startNodes runs one node per config in this process, until the returned function is called.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 const (

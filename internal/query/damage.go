@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/segment"
-	"github.com/juniper-grid/sensorlog/internal/store"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 const (

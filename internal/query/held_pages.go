@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/spool"
+	"github.com/juniper-grid/sensorlog/internal/sys/spool"
 )
 
 // heldPages is the start of a node's answer. The coordinator holds it back, so that a failure can still be retried.

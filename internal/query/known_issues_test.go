@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // A limit of 0 for held answers stands for an answer of over 32 MiB. The failed node took its snapshot with it, and the client has a part of that.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 func TestLabelsAreListedWithinTheRange(t *testing.T) {

@@ -3,8 +3,8 @@ package query
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/series"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/series"
 )
 
 // listIndexedLabels returns the plan's label names or values from the index, which may have those of series after the snapshot.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 // A query waits for a leader for as long as an election may take. Once that has been in vain, the shard has no majority,

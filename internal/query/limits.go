@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
 // memoryBudget is the memory of a node's queries: the results that they retain, such as groups and label sets, and their buffers.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/runqueue"
-	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/runqueue"
 )
 
 // pinCheckInterval is how often a long execution looks for flushed memtables that its snapshots keep in memory.

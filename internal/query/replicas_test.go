@@ -9,9 +9,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // TestPanelsSpreadOverLiveReplicas also sends many lists of names and distinct timestamps through packed pages.

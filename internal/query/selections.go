@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // maxRetainedSelections bounds the sources, and their fields, that an execution remembers in order to search each catalog only once.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
 // Equal queries that arrive while one of them computes form a batch, which then runs once. That execution

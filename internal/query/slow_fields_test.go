@@ -6,7 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // TestSlowFieldsOfFastSource reads blocks whose slow fields the store decodes together. The constant field of

@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
-	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // A query of more than maxFanOut nodes travels through a tree. The coordinator divides the shards into branches, and

@@ -5,12 +5,12 @@ import (
 	"context"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
-	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/runqueue"
-	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/runqueue"
 )
 
 // Costs are in units of about one reading. They decide only how often a worker reads the clock.

@@ -5,16 +5,16 @@ const directoryTest = "simulation.TestDirectoryUnderFaults"
 // directoryMutants each remove one rule of docs/sharding.md.
 var directoryMutants = []mutant{
 	{"shard stores a farm's source before the farm's marker has committed", directoryTest, false, []substitution{
-		{"directory/messages.go", "a.mark.shardCount > 0 && a.mark.firstShard != a.Shard", "false"},
+		{"cluster/directory/messages.go", "a.mark.shardCount > 0 && a.mark.firstShard != a.Shard", "false"},
 	}},
 	{"reader ignores the marker of a longer list", directoryTest, false, []substitution{
-		{"directory/reads.go", "c.Farm == 0 || ", "true || "},
+		{"cluster/directory/reads.go", "c.Farm == 0 || ", "true || "},
 	}},
 	{"second farm of a known turbine lacks its shard", directoryTest, false, []substitution{
-		{"directory/table.go", "known.weight > 0 && t.isListed(demand.Farm, destination.Shard)", "known.weight > 0"},
+		{"cluster/directory/table.go", "known.weight > 0 && t.isListed(demand.Farm, destination.Shard)", "known.weight > 0"},
 	}},
 	{"markers are trusted after a forced recovery", "simulation.TestMarkersOfAnEarlierShardEpochAreNotTrusted", false, []substitution{
-		{"directory/reads.go", "if failed.Epoch != c.Epoch {", "if failed.Epoch>>16 != c.Epoch>>16 {"},
+		{"cluster/directory/reads.go", "if failed.Epoch != c.Epoch {", "if failed.Epoch>>16 != c.Epoch>>16 {"},
 	}},
 	{"known turbines of a request are sent while its new ones have no shard", directoryTest, false, []substitution{
 		{"ingest/destinations.go", `return nil, 0, newError(Rejected, "a new turbine has no shard yet: %v; nothing was stored, send the batch again", err)`,
@@ -23,21 +23,21 @@ var directoryMutants = []mutant{
 		{"ingest/writer.go", "lines := b.invalidLines\n", "if len(b.bucket) > 0 {\n\t\treturn newError(Unknown, \"incomplete\")\n\t}\n\tlines := b.invalidLines\n"},
 	}},
 	{"shard accepts the routes of an earlier directory epoch", "simulation.TestRouteThatARebuildHasFreedIsRefused", false, []substitution{
-		{"replica/proposals.go", "if epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term)) {", "if sharding.ShardEpochOf(epoch) == consensus.EpochOf(g.term) {"},
+		{"replication/replica/proposals.go", "if epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term)) {", "if sharding.ShardEpochOf(epoch) == consensus.EpochOf(g.term) {"},
 	}},
 	{"shard stores a batch without a line that its floor still accepts", "simulation.TestRetryReportsALineThatOnlyOneNodeHasExpired", false, []substitution{
-		{"replica/proposals.go", "g.lacksFloor(row.ParseOmissions(command).RequiredFloor)", "false"},
+		{"replication/replica/proposals.go", "g.lacksFloor(row.ParseOmissions(command).RequiredFloor)", "false"},
 	}},
 	{"reader ignores the directory epoch", "simulation.TestMarkersOfAnEarlierDirectoryEpochAreNotTrusted", false, []substitution{
-		{"directory/reads.go", "result.Snapshot.FindDirectoryEpoch(sharding.DirectoryEpochOf(c.Epoch))", "sharding.DirectoryEpochOf(c.Epoch)"},
+		{"cluster/directory/reads.go", "result.Snapshot.FindDirectoryEpoch(sharding.DirectoryEpochOf(c.Epoch))", "sharding.DirectoryEpochOf(c.Epoch)"},
 	}},
 	{"batch IDs are filtered without the generation", directoryTest, false, []substitution{
-		{"directory/table.go", "epoch: uint32(t.epoch), number: uint32(weight)", "number: uint32(weight)"},
-		{"directory/table.go", "Generation: t.epoch}", "}"},
-		{"directory/inventory.go", "generation = found.rebuiltEpoch", "generation = 0"},
-		{"directory/inventory.go", "generations[name] = v.rebuiltEpoch", "generations[name] = 0"},
+		{"cluster/directory/table.go", "epoch: uint32(t.epoch), number: uint32(weight)", "number: uint32(weight)"},
+		{"cluster/directory/table.go", "Generation: t.epoch}", "}"},
+		{"cluster/directory/inventory.go", "generation = found.rebuiltEpoch", "generation = 0"},
+		{"cluster/directory/inventory.go", "generations[name] = v.rebuiltEpoch", "generations[name] = 0"},
 	}},
 	{"rebuild forgets deleted turbines", directoryTest, false, []substitution{
-		{"directory/inventory.go", "if !hasSeries[name] {", "if false {"},
+		{"cluster/directory/inventory.go", "if !hasSeries[name] {", "if false {"},
 	}},
 }

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // TestClientWithARefusedTurbineLearnsTheShardEpoch sends a part of shard epoch 0, as a new Go client does, after a forced recovery.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
 
 // An idle replica has no other occasion to notice that its disk fails.

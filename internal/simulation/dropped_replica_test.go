@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
 // The WAL still holds the records of a replica whose directory was deleted, and the disk has no room to create that again.

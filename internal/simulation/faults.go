@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
-	"github.com/juniper-grid/sensorlog/internal/wal"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/replication/wal"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
 // pickVictim prefers a leader, since most of the protocol's rare paths follow its failure.

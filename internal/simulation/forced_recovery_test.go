@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // c is gone, and b has rebooted, so only its recovering replica has an intact copy of the files that a has damaged.

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 const maxNodeCount = 5

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 // majorityTimeout is how long two healthy replicas may take to commit after the third has died.

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/store"
-	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
-	"github.com/juniper-grid/sensorlog/internal/wire"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
 func TestDiskBehindItsWitnessRecovers(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // writeFinalRollupsAfterForcedRecovery leaves three voters with a segment that precedes a lossless forced recovery of a,

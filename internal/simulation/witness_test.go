@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/wal"
+	"github.com/juniper-grid/sensorlog/internal/replication/wal"
 )
 
 // b dies twice between the first sync of a process and the update of its witness, while c is down.

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
+	"github.com/juniper-grid/sensorlog/internal/replication/wal/waltest"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )

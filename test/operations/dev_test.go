@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
+	"github.com/juniper-grid/sensorlog/internal/replication/wal/waltest"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 

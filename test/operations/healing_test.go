@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/metadata"
-	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/replication/wal/waltest"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // listRecoveryFromFirstNode erases the other nodes, starts the first, and waits until it lists the metadata group.

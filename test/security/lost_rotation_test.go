@@ -8,8 +8,8 @@ import (
 	"net/url"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // startNodeWithLossyProxy returns a node's only admin token, and the URL of a proxy that replaces each response with 502.

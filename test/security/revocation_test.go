@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func TestKnownIssueCutOffNodeAcceptsARevokedToken(t *testing.T) {

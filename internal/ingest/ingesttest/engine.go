@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/replica/frame"
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // Reading identifies a reading. Series has the form field{name=value,name=value}.

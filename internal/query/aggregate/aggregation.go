@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/rollup"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // Function is an aggregate of a bucket.

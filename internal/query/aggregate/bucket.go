@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/util/kahansum"
 
-	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 )
 
 // Bucket holds the aggregates of one time bucket of a series or a group.

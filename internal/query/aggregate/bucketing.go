@@ -6,7 +6,7 @@ import (
 	"time"
 	_ "time/tzdata" // Named zones must work on hosts without a zone database.
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // CalendarUnit is a bucket length that depends on the date and the time zone.

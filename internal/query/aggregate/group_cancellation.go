@@ -4,7 +4,7 @@ import (
 	"maps"
 	"math"
 
-	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 )
 
 // Where the sums of a group's series cancel, their rounding errors dominate the result. For the buckets in

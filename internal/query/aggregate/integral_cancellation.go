@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/big"
 
-	"github.com/juniper-grid/sensorlog/internal/rollup"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // hasIntegralCancellation reports whether values of opposite signs may have made the rounding of bucket.Integral substantial.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/rollup"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // maxCancellation bounds the factor by which removing a reading from a summary may amplify its rounding error.

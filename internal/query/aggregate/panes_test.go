@@ -3,8 +3,8 @@ package aggregate
 import (
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/rollup"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // Readings of one sign have no cancellation, so only splitAtEdge protects the window after a large edge reading.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // ErrInvalid marks a query that cannot be answered as it is written.

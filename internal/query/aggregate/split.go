@@ -3,8 +3,8 @@ package aggregate
 import (
 	"sort"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
 // SplitPlan returns the range of the Bucket.Start that depend only on readings within valid, and the plans for the other buckets.

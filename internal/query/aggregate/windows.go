@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // WindowFunction reduces the readings of one series in one window.

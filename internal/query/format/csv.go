@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // typeNames holds the cells of the CSV column "type".

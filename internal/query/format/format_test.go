@@ -18,9 +18,9 @@ import (
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // reading is a row in a form that every decoder below can produce.

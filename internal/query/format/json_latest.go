@@ -3,9 +3,9 @@ package format
 import (
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // piecePaddingBytes is the length up to which joinSeries keeps the longest piece of a SeriesLayout in registers.

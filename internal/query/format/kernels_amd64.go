@@ -5,7 +5,7 @@ package format
 import (
 	"golang.org/x/sys/cpu"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 var (

@@ -2,7 +2,7 @@
 
 package format
 
-import "github.com/juniper-grid/sensorlog/internal/row"
+import "github.com/juniper-grid/sensorlog/internal/storage/row"
 
 var hasKernels, hasWideKernels bool
 

@@ -5,9 +5,9 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // absentMeasurement stands in for the measurement that line protocol requires.

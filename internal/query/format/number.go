@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // maxExactMantissa bounds the decimals of at most 15 digits, each of which is the shortest form of its float64.

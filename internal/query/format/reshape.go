@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // maxWideCells bounds the memory of a wide table, at about 60 bytes per cell.

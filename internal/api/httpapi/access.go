@@ -1,0 +1,196 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/security"
+)
+
+// refusedUploadTimeout bounds how long the body of a refused request is read.
+const refusedUploadTimeout = 2 * time.Second
+
+// accessControl decides whether a request may reach its route.
+type accessControl struct {
+	tokens *security.TokenStore
+	logger *slog.Logger // Receives the audit log.
+	// isLoopback says that the listener accepts local connections only.
+	isLoopback bool
+	// listenAddress is the listener's IP address, which may be unspecified.
+	listenAddress netip.Addr
+	// hostNames holds the lowercase names under which the node is known to be reached.
+	hostNames   []string
+	crossOrigin http.CrossOriginProtection
+}
+
+// accessRefusal is the response to a request that may not reach its route.
+type accessRefusal struct {
+	status        int
+	code, message string
+}
+
+// buildHandler serves routes, each behind the check of its role.
+func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
+	mux := http.NewServeMux()
+	// A pattern without wildcards is more specific than any other that matches, and a map finds it sooner than mux.
+	exactRoutes := map[methodAndPath]route{}
+	for _, route := range routes.routes {
+		handler := func(response http.ResponseWriter, request *http.Request) {
+			startTime := time.Now()
+			if refusal := a.checkRequest(request, route); refusal != nil {
+				sendRefusal(response, request, refusal)
+				return
+			}
+			request = attachAccessDelay(request, time.Since(startTime))
+			if route.role == roleAdmin {
+				request = a.attachAuditLogger(request)
+				if secret := findSecret(request); secret != "" || !security.IsMember(request.TLS) {
+					request = request.WithContext(security.WithAuthor(request.Context(), secret))
+				}
+			}
+			route.handler(response, request)
+		}
+		mux.HandleFunc(route.pattern, handler)
+		method, path, hasMethod := strings.Cut(route.pattern, " ")
+		if hasMethod && !strings.Contains(path, "{") && !strings.HasSuffix(path, "/") {
+			checked := route
+			checked.handler = handler
+			exactRoutes[methodAndPath{method, path}] = checked
+		}
+	}
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		exact, isFound := exactRoutes[methodAndPath{request.Method, request.URL.Path}]
+		if !isFound || request.URL.RawPath != "" {
+			mux.ServeHTTP(response, request)
+			return
+		}
+		request.Pattern = exact.pattern
+		exact.handler(response, request)
+	})
+}
+
+type methodAndPath struct{ method, path string }
+
+func (a *accessControl) checkRequest(request *http.Request, target route) *accessRefusal {
+	accepted := target.role
+	if accepted == rolePublic {
+		return nil
+	}
+	if accepted&roleRead == 0 && a.isCrossOrigin(request) {
+		return &accessRefusal{http.StatusForbidden, "forbidden", "a web page of another origin may not write or administer"}
+	}
+	startTime := time.Now()
+	if err := a.confirmTokens(request, target); err != nil && !a.tokens.IsRequired() {
+		return &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
+	}
+	if !a.tokens.IsRequired() {
+		return a.checkHost(request)
+	}
+	secret := findSecret(request)
+	if secret == "" {
+		if security.IsMember(request.TLS) {
+			return nil
+		}
+		return &accessRefusal{http.StatusUnauthorized, "unauthorized", "the request has no token; pass --token, or the header Authorization: Bearer TOKEN"}
+	}
+	ctx, cancel := limitAccessDelay(request.Context(), time.Since(startTime))
+	defer cancel()
+	roles, err := a.tokens.Authenticate(ctx, secret)
+	switch {
+	case errors.Is(err, security.ErrInvalidToken):
+		return &accessRefusal{http.StatusUnauthorized, "unauthorized", err.Error()}
+	case err != nil:
+		return &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
+	case !roles.Grants(accepted):
+		return &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf("the token has the role %s, expected %s", roles, accepted)}
+	}
+	return nil
+}
+
+// isCrossOrigin applies to every method, because a GET can start a profile or a backup.
+func (a *accessControl) isCrossOrigin(request *http.Request) bool {
+	return a.crossOrigin.Check(&http.Request{Method: http.MethodPost, Host: request.Host, Header: request.Header, URL: request.URL}) != nil
+}
+
+// checkHost stops DNS rebinding, where a page's own host name comes to resolve to
+// this node. A listener on another address has names that the node does not know,
+// so there the check covers only what a browser may have sent.
+func (a *accessControl) checkHost(request *http.Request) *accessRefusal {
+	host := extractHostName(request.Host)
+	if !a.isLoopback && request.Header["Origin"] == nil && !mayBeReboundRead(request, host) {
+		return nil
+	}
+	if _, err := netip.ParseAddr(host); err == nil || host == "" || host == "localhost" || slices.Contains(a.hostNames, host) {
+		return nil
+	}
+	return &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf(
+		"the Host header is %.64q; a node without tokens expects an IP address, localhost, or the host of --advertise-http-address", host)}
+}
+
+// mayBeReboundRead reports whether a web page of a public domain may have sent a request that has no Origin, as a GET has none.
+// A page can change Accept-Language, but not remove it, and it cannot set Sec-Fetch-Mode, which Node.js sends without Sec-Fetch-Site.
+func mayBeReboundRead(request *http.Request, host string) bool {
+	host = strings.TrimSuffix(host, ".")
+	isPublic := strings.Contains(host, ".") && !strings.HasSuffix(host, ".local") && !strings.HasSuffix(host, ".internal")
+	isNodeJS := request.Header["Sec-Fetch-Mode"] != nil && request.Header["Sec-Fetch-Site"] == nil
+	return isPublic && request.Header["Accept-Language"] != nil && !isNodeJS
+}
+
+func extractHostName(address string) string {
+	return strings.ToLower((&url.URL{Host: address}).Hostname())
+}
+
+// findSecret returns the token of a request, in any form that InfluxDB and Prometheus clients send.
+func findSecret(request *http.Request) string {
+	scheme, credentials, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	switch {
+	case strings.EqualFold(scheme, "Bearer"), strings.EqualFold(scheme, "Token"):
+		// InfluxDB 1.8 defines the form "Token user:password".
+		return strings.TrimSpace(credentials[strings.LastIndexByte(credentials, ':')+1:])
+	case strings.EqualFold(scheme, "Basic"):
+		user, password, _ := request.BasicAuth()
+		return cmp.Or(password, user)
+	}
+	return request.URL.Query().Get("p")
+}
+
+func sendRefusal(response http.ResponseWriter, request *http.Request, refusal *accessRefusal) {
+	// A client that waits for 100 Continue sends no body. Only a test recorder or a closed connection refuses a deadline.
+	if request.ContentLength != 0 && request.Header.Get("Expect") == "" {
+		_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(refusedUploadTimeout))
+		discardBody(request)
+	}
+	switch refusal.status {
+	case http.StatusServiceUnavailable:
+		writeRejection(response, refusal.message)
+		return
+	case http.StatusUnauthorized:
+		// wget and collectd send credentials only after a Basic challenge. A browser, which
+		// sends Sec-Fetch-Mode, would cover the console's token form with a dialog of its own.
+		if request.Header["Sec-Fetch-Mode"] == nil {
+			response.Header().Add("WWW-Authenticate", `Basic realm="sensorlog"`)
+		}
+		response.Header().Add("WWW-Authenticate", `Bearer realm="sensorlog"`)
+	}
+	// Telegraf's influxdb output discards its batch on a 4xx with a JSON body, and keeps it if the body is text.
+	if request.URL.Path == "/write" && strings.HasPrefix(request.UserAgent(), "Telegraf") {
+		http.Error(response, refusal.message, refusal.status)
+		return
+	}
+	writeError(response, refusal.status, refusal.code, refusal.message)
+}
+
+// writeRejection sends a 503 for a request that had no effect.
+func writeRejection(response http.ResponseWriter, message string) {
+	writeJSON(response, http.StatusServiceUnavailable, map[string]string{
+		"status": "error", "errorType": "unavailable", "error": message, "code": "unavailable", "message": message, "outcome": "rejected",
+	})
+}

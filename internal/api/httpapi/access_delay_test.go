@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/security"
+	"github.com/juniper-grid/sensorlog/internal/ingest"
+	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
+)
+
+// delayedCluster delivers its records after groupDelay from the metadata group, and after peerDelay from another node.
+type delayedCluster struct {
+	groupDelay, peerDelay time.Duration
+	records               map[string]string
+	observe               func(*metadata.Map)
+}
+
+func (c *delayedCluster) Subscribe(observe func(*metadata.Map)) { c.observe = observe }
+func (c *delayedCluster) RefreshMap(ctx context.Context) error {
+	return c.deliverMap(ctx, c.groupDelay)
+}
+
+func (c *delayedCluster) CompareMaps(ctx context.Context) error {
+	return c.deliverMap(ctx, c.peerDelay)
+}
+func (*delayedCluster) ReplicateMap(context.Context) error { return nil }
+
+func (c *delayedCluster) UpdateRecord(_ context.Context, key string, change func(string) (string, error)) (err error) {
+	c.records[key], err = change(c.records[key])
+	return err
+}
+
+func (c *delayedCluster) deliverMap(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		c.observe(&metadata.Map{Records: c.records})
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// delayedEngine commits after commitDelay, or gives up at the deadline.
+type delayedEngine struct {
+	ingesttest.Engine
+	commitDelay time.Duration
+}
+
+func (e *delayedEngine) Write(parts []replica.Part, deadline time.Time, isBackfill bool) {
+	time.Sleep(min(e.commitDelay, time.Until(deadline)))
+	if time.Now().Before(deadline) {
+		e.Engine.Write(parts, deadline, isBackfill)
+		return
+	}
+	for index := range parts {
+		parts[index].Outcome = replica.Unknown
+	}
+}
+
+// delayedEOF ends an upload after its duration.
+type delayedEOF time.Duration
+
+func (d delayedEOF) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(d))
+	return 0, io.EOF
+}
+
+func TestTokenCheckCountsAgainstTheWriteTimeout(t *testing.T) {
+	const never, late = time.Hour, 1990 * time.Millisecond
+	for _, test := range []struct {
+		name                                           string
+		hasToken                                       bool
+		secretSuffix                                   string
+		groupDelay, peerDelay, uploadTime, commitDelay time.Duration
+		expectedStatus                                 int
+		maxDuration                                    time.Duration
+	}{
+		{name: "no tokens", groupDelay: never, peerDelay: late, commitDelay: never, expectedStatus: 503, maxDuration: 3700 * time.Millisecond},
+		{name: "new token", hasToken: true, groupDelay: late, peerDelay: never, commitDelay: never, expectedStatus: 503, maxDuration: 3700 * time.Millisecond},
+		{name: "two waits", hasToken: true, secretSuffix: "x", groupDelay: never, peerDelay: late, expectedStatus: 503, maxDuration: 3700 * time.Millisecond},
+		{name: "commit in the remaining time", groupDelay: never, peerDelay: late, commitDelay: 1700 * time.Millisecond, expectedStatus: 204, maxDuration: 4 * time.Second},
+		{name: "slow upload", groupDelay: never, peerDelay: late, uploadTime: 8 * time.Second, commitDelay: 1700 * time.Millisecond, expectedStatus: 204, maxDuration: 12 * time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				request := httptest.NewRequest(http.MethodPost, "/write", io.MultiReader(strings.NewReader("m v=1"), delayedEOF(test.uploadTime)))
+				records := map[string]string{}
+				if test.hasToken {
+					issued, err := security.NewTokenStore(&delayedCluster{records: records}, false).Create(t.Context(), security.Admin, "")
+					if err != nil {
+						t.Fatal(err)
+					}
+					request.Header.Set("Authorization", "Bearer "+issued.Secret+test.secretSuffix)
+				}
+				routes := &routeTable{}
+				engine := &delayedEngine{commitDelay: test.commitDelay}
+				registerWriteRoutes(routes, ingest.NewWriter(ingest.Config{ShardCount: 1, Engine: engine, Memory: memory.NewBudget(64 << 20)}))
+				cluster := &delayedCluster{groupDelay: test.groupDelay, peerDelay: test.peerDelay, records: records}
+				access := &accessControl{tokens: security.NewTokenStore(cluster, false)}
+
+				response, startTime := httptest.NewRecorder(), time.Now()
+				access.buildHandler(routes).ServeHTTP(response, request)
+				if duration := time.Since(startTime); response.Code != test.expectedStatus || duration < late || duration > test.maxDuration {
+					t.Errorf("status %d after %v, expected %d after %v to %v: %s", response.Code, duration, test.expectedStatus, late, test.maxDuration, response.Body)
+				}
+				time.Sleep(time.Minute) // The token store's calls time out.
+			})
+		})
+	}
+}
+
+func TestKnownIssueTokenCheckIgnoresTheQueryTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		routes := &routeTable{}
+		registerReadRoutes(routes, nil, nil) // No request passes the check.
+		access := &accessControl{tokens: security.NewTokenStore(&delayedCluster{groupDelay: time.Hour, peerDelay: time.Hour}, false)}
+		response, startTime := httptest.NewRecorder(), time.Now()
+		access.buildHandler(routes).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/api/v1/latest?match[]=power&timeout=500ms", nil))
+		if response.Code != http.StatusServiceUnavailable {
+			t.Fatalf("status %d, expected 503: %s", response.Code, response.Body)
+		}
+		var result error
+		if duration := time.Since(startTime); duration > 500*time.Millisecond {
+			result = fmt.Errorf("the query ended after %v, expected its timeout of 500ms", duration)
+		}
+		knownissue.ExpectFailure(t, result)
+	})
+}

@@ -1,0 +1,141 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/api/http1"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/sys/spool"
+)
+
+const (
+	// clientStallTimeout ends a response whose client accepts no data.
+	clientStallTimeout = time.Minute
+	spoolCopyBytes     = 256 << 10
+)
+
+// answerStream sends the body of a successful read in pieces, such that no client can take a part for the whole.
+//
+// From HTTP/1.1 on, a body has an end marker. In HTTP/1.0, which nginx speaks to its upstream by default, the
+// end of a body without a Content-Length looks like the death of the node. So there it is spooled to a file first.
+type answerStream struct {
+	response    http.ResponseWriter
+	request     *http.Request
+	service     *query.Service
+	contentType string
+	hasStarted  bool // The status has been sent.
+
+	hasPiece   bool
+	compressor *answerCompressor // Nil unless the answer is compressed.
+
+	spool spool.File
+}
+
+// serveAnswer sends what produce writes, an error status, or, once bytes have been sent, an aborted response.
+// Requests with equal paths and parameters that arrive together share one call of produce.
+func serveAnswer(response http.ResponseWriter, request *http.Request, service *query.Service, contentType string, produce func(format.Sink) error) {
+	answer := &answerStream{response: response, request: request, service: service, contentType: contentType}
+	defer answer.close()
+	if err := request.ParseForm(); err != nil {
+		writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
+		return
+	}
+	key := request.URL.EscapedPath() + "?" + request.URL.RawQuery
+	if len(request.PostForm) > 0 {
+		key += " " + request.PostForm.Encode()
+	}
+	if err := service.ShareAnswer(request.Context(), key, answer.writePiece, produce); err != nil {
+		answer.abortIfStarted(err)
+		setWriteTimeout(response, clientStallTimeout) // The query may have been interrupted.
+		writeQueryError(response, err)
+	}
+}
+
+// writePiece implements format.Sink.
+func (a *answerStream) writePiece(data []byte, isLast bool) (err error) {
+	if !a.hasPiece && len(data) >= minCompressedBytes && a.contentType != format.ParquetContentType {
+		a.compressor = startCompression(a.request, a.service)
+	}
+	a.hasPiece = true
+	if a.compressor != nil {
+		data, err = a.compressor.compressPiece(data, isLast)
+		if err != nil {
+			return err
+		}
+	}
+	if isLast && !a.hasStarted && a.spool.SizeBytes() == 0 {
+		a.response.Header()["Content-Length"] = []string{strconv.Itoa(len(data))}
+	} else if !a.request.ProtoAtLeast(1, 1) {
+		return a.spoolPiece(data, isLast)
+	}
+	if isLast {
+		http1.MarkLastWrite(a.response)
+	}
+	_, err = a.Write(data)
+	return err
+}
+
+// Write sends data to the client.
+func (a *answerStream) Write(data []byte) (int, error) {
+	if !a.hasStarted {
+		a.hasStarted = true
+		header := a.response.Header()
+		header["Content-Type"] = []string{a.contentType}
+		header["X-Content-Type-Options"] = []string{"nosniff"}
+		if a.compressor != nil {
+			a.response.Header().Set("Content-Encoding", "gzip")
+			a.response.Header().Set("Vary", "Accept-Encoding")
+		}
+	}
+	setWriteTimeout(a.response, clientStallTimeout)
+	return a.response.Write(data)
+}
+
+func setWriteTimeout(response http.ResponseWriter, timeout time.Duration) {
+	// Without deadline support, only the query's timeout applies. net/http clears the deadline after the response.
+	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(timeout))
+}
+
+func (a *answerStream) spoolPiece(data []byte, isLast bool) error {
+	const remedy = "use HTTP/1.1, in nginx with proxy_http_version 1.1"
+	if err := a.spool.Append(data, spool.MaxTotalBytes); errors.Is(err, spool.ErrLimit) {
+		return fmt.Errorf("%w: over HTTP/1.0, %w; %s", query.ErrLimit, err, remedy)
+	} else if err != nil {
+		return fmt.Errorf("buffering an answer over HTTP/1.0: %w; %s", err, remedy)
+	}
+	if !isLast {
+		return nil
+	}
+	a.response.Header().Set("Content-Length", strconv.FormatInt(a.spool.SizeBytes(), 10))
+	_, err := io.CopyBuffer(a, a.spool.NewReader(), make([]byte, spoolCopyBytes))
+	return err
+}
+
+// close drops the pieces that have not been sent.
+func (a *answerStream) close() {
+	if a.compressor != nil {
+		a.compressor.release()
+		a.compressor = nil
+	}
+	a.spool.Close()
+}
+
+// abortIfStarted does not return once the status has been sent. The client sees only a closed
+// connection, so the log is the only record of the cause.
+func (a *answerStream) abortIfStarted(cause error) {
+	if !a.hasStarted {
+		return
+	}
+	ctx := a.request.Context()
+	server, ok := ctx.Value(http.ServerContextKey).(*http.Server)
+	if ok && server.ErrorLog != nil && ctx.Err() == nil {
+		server.ErrorLog.Printf("query aborted after its response had started: %v", cause)
+	}
+	panic(http.ErrAbortHandler)
+}

@@ -1,0 +1,231 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// commonReadParameters are those of every native read.
+var commonReadParameters = []string{"match[]", "start", "end", "consistency", "format", "precision", "timeout", "max_series"}
+
+// readCall is a parsed request to one of the read endpoints.
+type readCall struct {
+	request  query.Request
+	table    format.Table
+	grouping *aggregate.Grouping
+	isLatest bool // Its cost does not depend on its range.
+	run      func(context.Context, format.Writer) error
+}
+
+// registerReadRoutes takes a function that returns the readings floor of retention.
+func registerReadRoutes(routes *routeTable, service *query.Service, getReadingsFloor func() int64) {
+	for _, endpoint := range []struct {
+		path           string
+		prepare        func(*query.Service, *readParameters, *readCall)
+		parameterNames []string
+	}{
+		{"/api/v1/readings", prepareReadings, nil},
+		{"/api/v1/latest", prepareLatest, []string{"silent_for"}},
+		{"/api/v1/gaps", prepareGaps, []string{"max_gap"}},
+		{"/api/v1/aggregate", prepareAggregate, []string{"step", "offset", "time_zone", "functions", "group_by", "max_gap", "interpolation", "integral_unit"}},
+	} {
+		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request, ticket *query.Ticket) {
+			outputFormat, err := format.Lookup(cmp.Or(request.FormValue("format"), "json"))
+			if err != nil {
+				writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
+				return
+			}
+			serveAnswer(response, request, service, outputFormat.ContentType, func(sink format.Sink) error {
+				parameters := newReadParameters(request)
+				parameters.readingsFloor = getReadingsFloor()
+				if err := ticket.ChargePatterns(parameters.form["match[]"]); err != nil {
+					return err
+				}
+				call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
+				if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {
+					call.request.Range.Max = parameters.now.Add(query.ClockSlack).UnixNano() - 1
+				}
+				endpoint.prepare(service, parameters, call)
+				if parameters.err != nil {
+					return parameters.err
+				}
+				if err := call.admit(request.Context(), ticket, outputFormat); err != nil {
+					return err
+				}
+				return call.writeAnswer(request.Context(), service, outputFormat, sink)
+			})
+		})
+		names := slices.Concat(commonReadParameters, endpoint.parameterNames)
+		routes.addNative("GET "+endpoint.path, roleRead, names, handler)
+		routes.addNative("POST "+endpoint.path, roleRead, names, handler)
+	}
+}
+
+// admitQuery runs handler once the node has time for another query.
+func admitQuery(service *query.Service, handler func(http.ResponseWriter, *http.Request, *query.Ticket)) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		ticket, err := service.Admit(request.Context())
+		if err != nil {
+			writeQueryError(response, err)
+			return
+		}
+		defer ticket.Release()
+		interrupt := func() { setWriteTimeout(response, 0) }
+		handler(response, request.WithContext(query.WithInterruption(request.Context(), interrupt)), ticket)
+	}
+}
+
+func prepareReadings(service *query.Service, _ *readParameters, call *readCall) {
+	call.run = func(ctx context.Context, writer format.Writer) error {
+		return service.Readings(ctx, call.request, format.NewReadingsVisitor(writer))
+	}
+}
+
+func prepareLatest(service *query.Service, parameters *readParameters, call *readCall) {
+	call.isLatest = true
+	reference := call.request.Range.Max
+	if parameters.get("end") == "" {
+		reference, call.request.Range.Max = parameters.now.UnixNano(), parameters.now.Add(query.ClockSlack).UnixNano()-1
+	}
+	silence := parameters.parseDuration("silent_for")
+	call.run = func(ctx context.Context, writer format.Writer) error {
+		if silence > 0 {
+			return service.Silent(ctx, call.request, aggregate.ClampTime(time.Unix(0, reference).Add(-silence)), format.NewLatestVisitor(writer))
+		}
+		return service.Latest(ctx, call.request, format.NewLatestVisitor(writer))
+	}
+}
+
+func prepareGaps(service *query.Service, parameters *readParameters, call *readCall) {
+	if parameters.get("end") == "" {
+		call.request.Range.Max = parameters.now.UnixNano() - 1
+	}
+	maxGap := parameters.parseDuration("max_gap")
+	call.table.Columns = []format.Column{{Name: "end", Type: format.ColumnTimestamp}}
+	call.run = func(ctx context.Context, writer format.Writer) error {
+		return service.Gaps(ctx, call.request, maxGap, format.NewReadingsVisitor(writer))
+	}
+}
+
+func prepareAggregate(service *query.Service, parameters *readParameters, call *readCall) {
+	aggregation := parameters.parseAggregation()
+	call.grouping = aggregation.Grouping
+	parameters.alignRelativeEdges(&call.request.Range)
+	for _, function := range aggregation.Functions {
+		column := format.Column{Name: function.String()}
+		if function == aggregate.FunctionCount {
+			column.Type = format.ColumnInt
+		}
+		call.table.Columns = append(call.table.Columns, column)
+	}
+	call.run = func(ctx context.Context, writer format.Writer) error {
+		var timestamps []int64
+		columns := make([]codec.Column, len(aggregation.Functions))
+		return service.Aggregate(ctx, call.request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
+			timestamps = timestamps[:0]
+			for index := range buckets {
+				timestamps = append(timestamps, buckets[index].Start)
+			}
+			for column, function := range aggregation.Functions {
+				columns[column].Reset()
+				for index := range buckets {
+					value, ok := aggregation.Evaluate(function, &buckets[index])
+					if !ok {
+						value.Kind = format.KindMissing
+					}
+					columns[column].Kinds = append(columns[column].Kinds, value.Kind)
+					columns[column].Bits = append(columns[column].Bits, value.Bits)
+				}
+			}
+			return writer.WriteRows(series, timestamps, columns)
+		})
+	}
+}
+
+// admit waits until the node has memory for the call.
+func (c *readCall) admit(ctx context.Context, ticket *query.Ticket, outputFormat format.Format) error {
+	if !c.isLatest {
+		if err := ticket.AdmitRange(ctx, c.request); err != nil {
+			return err
+		}
+	}
+	return ticket.ChargeBuffers(outputFormat.BufferBytes)
+}
+
+// writeAnswer repeats the query once if a new label appears before its first piece.
+func (c *readCall) writeAnswer(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) error {
+	hasStarted := false
+	err := c.writeResult(ctx, service, outputFormat, func(data []byte, isLast bool) error {
+		hasStarted = true
+		return sink(data, isLast)
+	})
+	if errors.Is(err, format.ErrUnknownLabel) && !hasStarted {
+		return c.writeResult(ctx, service, outputFormat, sink)
+	}
+	return err
+}
+
+func (c *readCall) writeResult(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) (err error) {
+	if outputFormat.NeedsLabelNames {
+		c.table.LabelNames, err = c.listLabelNames(ctx, service)
+		if err != nil {
+			return err
+		}
+	}
+	writer := outputFormat.NewWriter(sink, c.table)
+	defer writer.Close()
+	if err = c.run(ctx, writer); err != nil {
+		return err
+	}
+	return writer.Finish()
+}
+
+// maxLabelColumns bounds the width of a result that has one column per label.
+const maxLabelColumns = 1000
+
+func (c *readCall) listLabelNames(ctx context.Context, service *query.Service) (names []string, err error) {
+	if c.grouping != nil {
+		names = c.grouping.Labels
+	} else if names, err = service.LabelNames(ctx, c.request); err != nil {
+		return nil, err
+	} else if index := slices.Index(names, row.FieldLabel); index > 0 {
+		names = slices.Insert(slices.Delete(names, index, index+1), 0, row.FieldLabel)
+	}
+	if len(names) > maxLabelColumns {
+		return nil, fmt.Errorf("%w: %d labels exceed the limit of %d label columns; use format=json or line", query.ErrLimit, len(names), maxLabelColumns)
+	}
+	return names, nil
+}
+
+// writeQueryError sends an error of a query.Service, with the error types of the Prometheus API.
+func writeQueryError(response http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	code := "unavailable"
+	switch {
+	case errors.Is(err, query.ErrInvalid):
+		status = http.StatusBadRequest
+		code = "bad_data"
+	case errors.Is(err, query.ErrLimit):
+		status = http.StatusUnprocessableEntity
+		code = "execution"
+	case errors.Is(err, query.ErrTimeout):
+		code = "timeout"
+	case errors.Is(err, query.ErrOverloaded), errors.Is(err, query.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	case errors.As(err, new(*evaluationError)):
+		status = http.StatusUnprocessableEntity
+		code = "execution"
+	}
+	writeError(response, status, code, err.Error())
+}

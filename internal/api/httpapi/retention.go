@@ -1,0 +1,127 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+)
+
+// deletionCountTimeout bounds how long a confirmed deletion waits for the count of what it removes.
+const deletionCountTimeout = 10 * time.Second
+
+func registerRetentionRoutes(routes *routeTable, service *retention.Service) {
+	routes.addNative("GET /api/v1/retention", roleRead, nil, func(response http.ResponseWriter, request *http.Request) {
+		writeJSON(response, http.StatusOK, service.Describe(request.Context()))
+	})
+	routes.addNative("POST /api/v1/retention", roleAdmin, []string{"readings", "rollups", "directions", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
+		parameters := newReadParameters(request)
+		isConfirmed := parameters.parseConfirmation()
+		change := retention.Change{
+			Readings: parameters.parsePeriod("readings"), Rollups: parameters.parsePeriod("rollups"), Directions: parameters.parseDirections(),
+		}
+		if parameters.err != nil {
+			writeQueryError(response, parameters.err)
+			return
+		}
+		status, err := service.Update(request.Context(), change, isConfirmed)
+		writeResult(response, status, err)
+	})
+	routes.addNative("POST /api/v1/delete", roleAdmin, []string{"match[]", "start", "end", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
+		parameters := newReadParameters(request)
+		isConfirmed := parameters.parseConfirmation()
+		deletion := parameters.parseDeletion()
+		if parameters.err != nil {
+			writeQueryError(response, parameters.err)
+			return
+		}
+		result, err := runDeletion(request.Context(), service, deletion, isConfirmed)
+		if err != nil {
+			writeQueryError(response, err)
+			return
+		}
+		writeJSON(response, http.StatusOK, result)
+	})
+}
+
+// deletionResult has the counts of the data that matched just before the deletion.
+type deletionResult struct {
+	*retention.Preview
+	Applied bool   `json:"applied"`
+	Warning string `json:"warning,omitempty"` // Why there are no counts.
+}
+
+// runDeletion applies a confirmed deletion even if counting fails: it may be what relieves an overloaded cluster.
+func runDeletion(ctx context.Context, service *retention.Service, deletion retention.Deletion, isConfirmed bool) (deletionResult, error) {
+	if !isConfirmed {
+		preview, err := service.PreviewDeletion(ctx, deletion)
+		return deletionResult{Preview: &preview}, err
+	}
+	countContext, cancel := context.WithTimeout(ctx, deletionCountTimeout)
+	defer cancel()
+	preview, err := service.PreviewDeletion(countContext, deletion)
+	if ctx.Err() != nil { // A client that has left must not lose what it writes next.
+		return deletionResult{}, ctx.Err()
+	}
+	result := deletionResult{Preview: &preview, Applied: true}
+	if err != nil {
+		result = deletionResult{Applied: true, Warning: "the deleted data could not be counted: " + err.Error()}
+	}
+	return result, service.Delete(deletion)
+}
+
+// parseDeletion refuses an edge outside the range of timestamps. A query takes that for no bound, but it is usually in another unit.
+func (p *readParameters) parseDeletion() retention.Deletion {
+	for _, name := range []string{"start", "end"} {
+		if edge, isGiven := p.parseTime(name); isGiven && !time.Unix(0, edge.UnixNano()).Equal(edge) {
+			p.fail("%s %.50q is outside the years 1678 to 2262; a number means Unix seconds, and an omitted edge is unbounded", name, p.get(name))
+		}
+	}
+	return retention.Deletion{Selectors: p.form["match[]"], Range: p.parseRequest().Range}
+}
+
+// parseConfirmation returns the parameter confirm. It refuses empty parameters,
+// because ignoring one could remove more data than was meant.
+func (p *readParameters) parseConfirmation() bool {
+	for name, values := range p.form {
+		if slices.Contains(values, "") {
+			p.fail("%s is empty, expected a value or no such parameter", name)
+		}
+	}
+	return p.get("confirm") == "true"
+}
+
+// parsePeriod returns nil if the parameter is missing.
+func (p *readParameters) parsePeriod(name string) *retention.Period {
+	if !p.form.Has(name) {
+		return nil
+	}
+	var period retention.Period
+	err := period.UnmarshalText([]byte(p.get(name)))
+	if err == nil {
+		err = period.CheckWholeDays()
+	}
+	if err != nil {
+		p.fail("%s: %v", name, err)
+	}
+	return &period
+}
+
+// parseDirections returns nil if the parameter is missing. The sole value "none" declares no selector.
+func (p *readParameters) parseDirections() *store.Directions {
+	selectors, isPresent := p.form["directions"]
+	if !isPresent {
+		return nil
+	}
+	if slices.Equal(selectors, []string{"none"}) {
+		selectors = nil
+	}
+	directions, err := store.NewDirections(selectors)
+	if err != nil {
+		p.fail("directions: %v", err)
+	}
+	return &directions
+}

@@ -1,0 +1,111 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/api/console"
+	"github.com/juniper-grid/sensorlog/internal/api/http1"
+	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/replication/transport"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/poller"
+)
+
+// Server is a node's HTTP listener. Until Activate, it serves only the health
+// routes and answers 503 to all else, so that clients keep their batches.
+type Server struct {
+	node                     *node.Node
+	access                   *accessControl
+	slowWriters, slowReaders *slowClients
+	server                   *http1.Server
+	handler                  atomic.Pointer[http.Handler]
+	failure                  chan error
+}
+
+// Serve starts serving n, which need not be started, on a TCP listener.
+func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
+	s := &Server{node: n, failure: make(chan error, 1), access: &accessControl{
+		tokens: n.Tokens, logger: config.Logger, isLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		listenAddress: listener.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(),
+		hostNames:     []string{extractHostName(config.HTTPAddress), extractHostName(config.AdvertisedHTTPAddress)},
+	}}
+	s.slowWriters = newSlowClients(config.Memory, memory.Writes)
+	s.slowReaders = newSlowClients(config.Memory, memory.Queries)
+	listener = poller.NewListener(listener, poller.Deferrable)
+	if config.HTTPTLS != nil {
+		listener = transport.NewTLSListener(listener, config.HTTPTLS)
+	}
+	s.server = http1.NewServer(listener, &http.Server{
+		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			// A base URL with a trailing slash gives "//write". ServeMux would redirect it, and clients discard a redirected batch.
+			if strings.HasPrefix(request.URL.Path, "//") {
+				request.URL.Path = path.Clean(request.URL.Path)
+				request.URL.RawPath = ""
+			}
+			(*s.handler.Load()).ServeHTTP(response, request)
+		}),
+		ReadHeaderTimeout: 30 * time.Second,
+		IdleTimeout:       10 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}, config.Memory)
+	routes := &routeTable{}
+	registerHealthRoutes(routes, n)
+	routes.add("/", rolePublic, func(response http.ResponseWriter, _ *http.Request) {
+		writeRejection(response, n.Agent.WaitReason())
+	})
+	s.setRoutes(routes)
+	go func() {
+		if err := s.server.Serve(); !errors.Is(err, http.ErrServerClosed) {
+			s.failure <- err
+		}
+	}()
+	return s
+}
+
+// Activate serves all routes. The node must be started.
+func (s *Server) Activate() {
+	s.setRoutes(s.buildRoutes())
+	s.handler.Store(new(addClusterHeader(s.node.Writer.Cluster(), *s.handler.Load())))
+	s.server.SetRefuser(newRefuser(s.node.Queries, s.node.Writer))
+}
+
+func (s *Server) buildRoutes() *routeTable {
+	routes := &routeTable{}
+	registerHealthRoutes(routes, s.node)
+	registerClusterRoutes(routes, s.node.Agent, s.node.Tokens)
+	registerDirectoryRoutes(routes, s.node.Router)
+	registerTokenRoutes(routes, s.node.Tokens)
+	registerRetentionRoutes(routes, s.node.Retention)
+	registerBackupRoutes(routes, s.node)
+	registerWriteRoutes(routes, s.node.Writer)
+	registerReadRoutes(routes, s.node.Queries, s.node.Retention.ReadingsFloor)
+	registerPrometheusRoutes(routes, s.node.Queries)
+	routes.add("GET /{$}", rolePublic, console.ServeFile)
+	routes.add("GET /static/", rolePublic, console.ServeFile)
+	return routes
+}
+
+func (s *Server) setRoutes(routes *routeTable) {
+	for index, current := range routes.routes {
+		if current.role == roleWrite {
+			routes.routes[index].handler = s.slowWriters.guardWrite(current.handler)
+		} else if current.role != rolePublic {
+			routes.routes[index].handler = s.slowReaders.guardRead(current.handler)
+		}
+	}
+	s.handler.Store(new(s.access.buildHandler(routes)))
+}
+
+// Shutdown stops accepting connections, and lets running requests finish until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) { s.server.Shutdown(ctx) }
+
+// Failure delivers the error that ends the listener before Shutdown, if any.
+func (s *Server) Failure() <-chan error { return s.failure }

@@ -1,0 +1,282 @@
+package directory
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
+)
+
+// docs/formats/directory.md has the layouts of the calls between nodes.
+const (
+	callVersion = 1
+	// callHeaderBytes covers the version and the kind.
+	callHeaderBytes = 2
+)
+
+// Call kinds.
+const (
+	callLookup byte = iota
+	callInventory
+	callSummary
+	callRelayedLookup
+	callPosition
+)
+
+// Reply statuses.
+const (
+	statusOK byte = iota
+	statusFailed
+	statusRebuilding
+	statusNoLeader
+	statusScanned
+)
+
+// shardEpoch is the number of forced recoveries of a shard.
+type shardEpoch struct {
+	shard topology.ShardID
+	epoch uint32
+}
+
+// farmQuery asks for a farm's list. A cached one that is shorter than minShardCount is known to be outdated.
+type farmQuery struct {
+	name          sharding.NameHash
+	minShardCount int
+}
+
+// lookupRequest asks for the routes of keys and the lists of farms.
+type lookupRequest struct {
+	// A demand with a Weight precedes a write, so it gets a shard if it has none.
+	demands []sharding.Demand
+	farms   []farmQuery
+	// written reports marks that have committed, so that other nodes need not write them.
+	written []farmMark
+	// directoryEpoch and shardEpochs are the greatest that the sender knows. Shard epochs of zero are left out.
+	directoryEpoch sharding.DirectoryEpoch
+	shardEpochs    []shardEpoch
+	// isExtended means that the sender reads the failure and the prefetch of a lookupReply. Release 0.3.0 does not.
+	isExtended bool
+	// cursor, unless nil, asks for a prefetch.
+	cursor *keyCursor
+}
+
+func (r *lookupRequest) countKeys() int { return len(r.demands) + len(r.farms) + len(r.written) }
+
+// farmList is a farm's shards. It is complete for as long as shards[0] is in epoch and lacks the marker of a longer list.
+type farmList struct {
+	shards []topology.ShardID // Empty for an unknown farm.
+	epoch  sharding.Epoch
+}
+
+// routeAnswer is a route, and the mark of its farm unless that has a shardCount of zero.
+type routeAnswer struct {
+	sharding.Route
+	mark farmMark
+}
+
+// needsMark reports whether a.mark must commit before the route is used. A reader that has cached the farm's list
+// must be able to notice that it has grown, before the new shard stores a source.
+func (a *routeAnswer) needsMark() bool { return a.mark.shardCount > 0 && a.mark.firstShard != a.Shard }
+
+// listAnswer is a list. With needsMark, its first shard may lack its markers, which must commit before a leader read uses it.
+type listAnswer struct {
+	farmList
+	needsMark bool
+}
+
+// lookupReply answers the elements of a lookupRequest in order.
+type lookupReply struct {
+	epoch  sharding.DirectoryEpoch
+	routes []routeAnswer
+	lists  []listAnswer
+	// failure, unless nil, is why a relay has answered only from its cache, or a leader before the end of its audit.
+	// A missing answer then proves no absence.
+	failure  error
+	prefetch *prefetch // May be nil.
+	// position is that of the leader's table, or 0 from a relay or an earlier release.
+	position tablePosition
+}
+
+func (r *lookupReply) listRoutes() []sharding.Route {
+	routes := make([]sharding.Route, len(r.routes))
+	for index := range routes {
+		routes[index] = r.routes[index].Route
+	}
+	return routes
+}
+
+func (r *lookupRequest) encode(kind byte) []byte {
+	encoded := wire.AppendUvarints(sharding.AppendDemands([]byte{callVersion, kind}, r.demands), uint64(len(r.farms)))
+	for _, query := range r.farms {
+		encoded = wire.AppendUvarints(binary.LittleEndian.AppendUint64(encoded, uint64(query.name)), uint64(query.minShardCount))
+	}
+	encoded = wire.AppendUvarints(encoded, uint64(len(r.written)))
+	for _, mark := range r.written {
+		encoded = appendMark(binary.LittleEndian.AppendUint64(encoded, uint64(mark.farm)), mark)
+	}
+	encoded = wire.AppendUvarints(encoded, uint64(r.directoryEpoch), uint64(len(r.shardEpochs)))
+	for _, known := range r.shardEpochs {
+		encoded = wire.AppendUvarints(encoded, uint64(known.shard), uint64(known.epoch))
+	}
+	if r.isExtended {
+		encoded = wire.AppendBool(encoded, r.cursor != nil)
+	}
+	if r.cursor != nil {
+		encoded = wire.AppendUvarints(encoded, r.cursor.logID, r.cursor.index)
+	}
+	return encoded
+}
+
+func decodeLookupRequest(decoder *wire.Decoder, shardCount int) *lookupRequest {
+	request := &lookupRequest{demands: sharding.DecodeDemands(decoder)}
+	for range decoder.Count() {
+		request.farms = append(request.farms, farmQuery{sharding.NameHash(decoder.Uint64()), int(decoder.Uvarint())})
+	}
+	for range decoder.Count() {
+		request.written = append(request.written, decodeMark(decoder, sharding.NameHash(decoder.Uint64()), shardCount))
+	}
+	request.directoryEpoch = sharding.DirectoryEpoch(decoder.Uvarint())
+	for range decoder.Count() {
+		request.shardEpochs = append(request.shardEpochs, shardEpoch{decodeShard(decoder, shardCount), uint32(decoder.Uvarint())})
+	}
+	request.isExtended = decoder.Len() > 0
+	if request.isExtended && decoder.Bool() {
+		request.cursor = &keyCursor{logID: decoder.Uvarint(), index: decoder.Uvarint()}
+	}
+	return request
+}
+
+func appendMark(dst []byte, mark farmMark) []byte {
+	return wire.AppendUvarints(dst, uint64(mark.firstShard), uint64(mark.shardCount), uint64(mark.epoch))
+}
+
+func decodeMark(decoder *wire.Decoder, name sharding.NameHash, shardCount int) farmMark {
+	return farmMark{
+		farm: name, firstShard: decodeShard(decoder, shardCount), shardCount: int(decodeShard(decoder, shardCount+1)), epoch: sharding.Epoch(decoder.Uvarint()),
+	}
+}
+
+// decodeShard reads a number below shardCount.
+func decodeShard(decoder *wire.Decoder, shardCount int) topology.ShardID {
+	shard := decoder.Uvarint()
+	if shard >= uint64(shardCount) {
+		decoder.Fail()
+		return 0
+	}
+	return topology.ShardID(shard)
+}
+
+func (r *lookupReply) encode() []byte {
+	encoded := sharding.AppendRoutes(wire.AppendUvarints(nil, uint64(r.epoch)), r.listRoutes())
+	for _, answer := range r.routes {
+		encoded = appendMark(encoded, answer.mark)
+	}
+	for _, answer := range r.lists {
+		encoded = wire.AppendUvarints(wire.AppendBool(encoded, answer.needsMark), uint64(answer.epoch), uint64(len(answer.shards)))
+		for _, shard := range answer.shards {
+			encoded = wire.AppendUvarints(encoded, uint64(shard))
+		}
+	}
+	if r.failure == nil && r.prefetch == nil && r.position == 0 {
+		return encoded
+	}
+	encoded = wire.AppendBytes(encoded, encodeReply(nil, r.failure))
+	if p := r.prefetch; p != nil {
+		encoded = wire.AppendUvarints(encoded, p.next.logID, p.next.index)
+		encoded = wire.AppendBytes(encoded, p.request.encode(callLookup)[callHeaderBytes:])
+		encoded = wire.AppendBytes(encoded, p.reply.encode())
+	}
+	return wire.AppendUvarints(encoded, uint64(r.position))
+}
+
+func decodePrefetch(decoder *wire.Decoder, shardCount int) (*prefetch, error) {
+	p := &prefetch{next: keyCursor{logID: decoder.Uvarint(), index: decoder.Uvarint()}}
+	requestDecoder := wire.NewDecoder(decoder.Bytes())
+	p.request = decodeLookupRequest(&requestDecoder, shardCount)
+	var err error
+	p.reply, err = decodeLookupReply(decoder.Bytes(), p.request, shardCount)
+	return p, errors.Join(requestDecoder.Err(), err)
+}
+
+func decodeLookupReply(encoded []byte, request *lookupRequest, shardCount int) (*lookupReply, error) {
+	decoder := wire.NewDecoder(encoded)
+	reply := &lookupReply{epoch: sharding.DirectoryEpoch(decoder.Uvarint())}
+	routes := sharding.DecodeRoutes(&decoder, shardCount)
+	if len(routes) != len(request.demands) {
+		return nil, fmt.Errorf("%w: %d routes for %d keys", wire.ErrMalformed, len(routes), len(request.demands))
+	}
+	for index, route := range routes {
+		reply.routes = append(reply.routes, routeAnswer{route, decodeMark(&decoder, request.demands[index].Farm, shardCount)})
+	}
+	for range request.farms {
+		answer := listAnswer{needsMark: decoder.Bool(), farmList: farmList{epoch: sharding.Epoch(decoder.Uvarint())}}
+		for range decoder.Count() {
+			answer.shards = append(answer.shards, decodeShard(&decoder, shardCount))
+		}
+		reply.lists = append(reply.lists, answer)
+	}
+	if decoder.Len() > 0 {
+		_, reply.failure = decodeReply(decoder.Bytes())
+	}
+	var err error
+	if decoder.Len() > 0 && request.cursor != nil {
+		reply.prefetch, err = decodePrefetch(&decoder, shardCount)
+	}
+	if decoder.Len() > 0 {
+		reply.position = tablePosition(decoder.Uvarint())
+	}
+	return reply, errors.Join(err, decoder.Err())
+}
+
+// encodeReply prefixes a status to payload, or to the message of err.
+func encodeReply(payload []byte, err error) []byte {
+	switch {
+	case err == nil:
+		return append([]byte{statusOK}, payload...)
+	case errors.Is(err, errScanned):
+		return append([]byte{statusScanned}, err.Error()...)
+	case errors.Is(err, errRebuilding):
+		return append([]byte{statusRebuilding}, err.Error()...)
+	case errors.Is(err, errNoLeader):
+		return append([]byte{statusNoLeader}, err.Error()...)
+	}
+	return append([]byte{statusFailed}, err.Error()...)
+}
+
+// remoteError is an error of another node's Server.
+type remoteError struct {
+	status  byte
+	message string
+}
+
+func (e *remoteError) Error() string { return e.message }
+
+func (e *remoteError) Is(target error) bool {
+	return target == statusErrors[e.status]
+}
+
+var statusErrors = map[byte]error{statusRebuilding: errRebuilding, statusNoLeader: errNoLeader, statusScanned: errScanned}
+
+// callNode returns the payload of node's reply to request.
+func (c *Config) callNode(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
+	reply, err := c.Environment.Call(node, request, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return decodeReply(reply)
+}
+
+// decodeReply returns the arguments of encodeReply.
+func decodeReply(reply []byte) (payload []byte, err error) {
+	switch {
+	case len(reply) == 0:
+		return nil, fmt.Errorf("%w: the reply to a directory call is empty", wire.ErrMalformed)
+	case reply[0] != statusOK:
+		return nil, &remoteError{reply[0], string(reply[1:])}
+	}
+	return reply[1:], nil
+}

@@ -1,0 +1,76 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
+)
+
+func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
+	upgraded := &nodeReport{SupportedFormat: topology.Format2}
+	old := &nodeReport{}
+	for name, test := range map[string]struct {
+		initial, expected topology.FormatVersion
+		secondReport      *nodeReport
+	}{
+		"all upgraded":     {topology.Format1, topology.Format2, upgraded},
+		"one old":          {topology.Format1, topology.Format1, old},
+		"one unreachable":  {topology.Format1, topology.Format1, nil},
+		"one downgraded":   {topology.Format2, topology.Format2, old},
+		"a future release": {topology.Format1, topology.Format2, &nodeReport{SupportedFormat: topology.NewestFormat + 1}},
+	} {
+		next := newMap("cluster", []Node{{Name: "a"}, {Name: "b"}}, 1, "turbine")
+		next.FormatVersion = test.initial
+		isRaised := raiseFormat(next, newObservation(next, map[topology.NodeID]*nodeReport{1: upgraded, 2: test.secondReport}))
+		if next.FormatVersion != test.expected || isRaised != (test.expected != test.initial) {
+			t.Errorf("%s: version = %d and isRaised = %t, expected version %d", name, next.FormatVersion, isRaised, test.expected)
+		}
+	}
+}
+
+// The older copy of the identity must not let a node open data that it cannot read.
+func TestDirectoryOfNewerFormatIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	for name, version := range map[string]topology.FormatVersion{identityFileName: topology.Format1, mapFileName: topology.NewestFormat + 1} {
+		clusterMap := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
+		clusterMap.FormatVersion = version
+		clusterMap.encode()
+		err := (identity{1, clusterMap}).write(vfs.OS, directory, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, err := loadIdentity(vfs.OS, directory)
+	if _, isNewer := errors.AsType[*newerFormatError](err); !isNewer {
+		t.Fatalf("error = %v, expected one about the format version", err)
+	}
+}
+
+// A node exits once it has a map without itself. One of an earlier release gets no map after the format has risen.
+func TestKnownIssueRemovedNodeOfAnEarlierReleaseGetsNoMap(t *testing.T) {
+	machines := newTestMachines(t, 1)
+	startAll(machines)
+	body := fmt.Sprintf(`{"expects_map": true, "cluster_id": %q, "node_id": 2}`, requireOneCluster(t, machines))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+machines[0].config.Self.PeerAddress+"/cluster/v1/hello", strings.NewReader(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Header.Set("Sensorlog-Version", "3")
+	request.Header.Set("Sensorlog-Supported-Version", "3")
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusMisdirectedRequest {
+		err = errors.New("the hello of the removed node is refused for its format version")
+	}
+	knownissue.ExpectFailure(t, err)
+}

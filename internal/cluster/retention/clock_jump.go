@@ -1,0 +1,79 @@
+package retention
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+)
+
+// clockWatch bounds the only clock of a cluster by the running time that the node has measured since an operator last
+// confirmed that clock. It stores its reading in a file, so a restart cannot hide a jump. It is safe for concurrent use.
+type clockWatch struct {
+	config *Config
+
+	mutex   sync.Mutex
+	trusted clockReading // Zero until the first use.
+}
+
+// clockReading states that the true time was at least Time when the machine had the given uptime.
+type clockReading struct {
+	Time   time.Time     `json:"time"`
+	BootID string        `json:"boot_id"`
+	Uptime time.Duration `json:"uptime_ns"`
+}
+
+// trust takes wall as right.
+func (w *clockWatch) trust(wall time.Time) error {
+	bootID, uptime, err := w.config.ReadUptime()
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.trusted = clockReading{wall, bootID, uptime}
+	return w.writeFile()
+}
+
+// measureTime returns a lower bound of the true time. Without a stored reading, it starts from initial.
+func (w *clockWatch) measureTime(initial time.Time) (time.Time, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	bootID, uptime, err := w.config.ReadUptime()
+	if err != nil {
+		return time.Time{}, fmt.Errorf("retention is suspended: reading the uptime: %w", err)
+	}
+	if w.trusted.Time.IsZero() {
+		encoded, err := vfs.ReadFile(w.config.FS, w.config.ClockPath)
+		if err != nil || json.Unmarshal(encoded, &w.trusted) != nil || w.trusted.Time.IsZero() {
+			w.trusted = clockReading{Time: initial}
+		}
+	}
+	// A container can get a new boot ID while the uptime continues, so the uptime of another boot does not count.
+	if w.trusted.BootID == bootID {
+		w.trusted.Time = w.trusted.Time.Add(uptime - w.trusted.Uptime)
+	}
+	w.trusted.BootID, w.trusted.Uptime = bootID, uptime
+	return w.trusted.Time, nil
+}
+
+// saveReading keeps the measured running time across a reboot. After a failure, the earlier reading is still a lower bound.
+func (w *clockWatch) saveReading() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.trusted.Time.IsZero() {
+		return nil
+	}
+	return w.writeFile()
+}
+
+// writeFile requires mutex.
+func (w *clockWatch) writeFile() error {
+	encoded, err := json.Marshal(w.trusted)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(w.config.FS, w.config.ClockPath, encoded)
+}

@@ -1,0 +1,65 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+)
+
+// maxNoticeDelay is the longest delay that leaves a single node healthy. An upgrade alone causes up to a day.
+const maxNoticeDelay = day + maxClockSkew
+
+// delayError means that the floors of a single node follow its measured running time.
+type delayError struct{ lead time.Duration }
+
+func (e delayError) Error() string {
+	return fmt.Sprintf("retention is delayed: the clock is %v ahead of the measured running time, after a jump, a reboot or an upgrade; %s",
+		e.lead.Round(time.Minute), resumeAdvice)
+}
+
+// missingClockError means that no majority of clocks agrees, and some node has not answered.
+type missingClockError struct{ error }
+
+// checkedProblem is the result of updateProblem for settings.
+type checkedProblem struct {
+	settings settings
+	problem  metadata.RetentionProblem
+}
+
+// GetProblem returns what keeps the floors from rising until an operator acts. It does no I/O, and is meant for the leader of the metadata group.
+func (s *Service) GetProblem() metadata.RetentionProblem {
+	current := *s.current.Load()
+	if err := current.checkEpoch(s.config.Cluster.Map().Epoch()); err != nil {
+		return describeProblem(err)
+	}
+	if checked := s.checked.Load(); checked != nil && checked.settings == current {
+		return checked.problem
+	}
+	return metadata.RetentionProblem{}
+}
+
+// updateProblem always returns nil, since advanceFloors logs the same warning.
+func (s *Service) updateProblem(ctx context.Context) error {
+	checked := checkedProblem{settings: *s.current.Load()}
+	if _, leadsMetadata := s.listLedShards(); leadsMetadata {
+		_, warning := s.planAdvance(ctx, checked.settings)
+		checked.problem = describeProblem(warning)
+	}
+	s.checked.Store(&checked)
+	return nil
+}
+
+// describeProblem ignores a missing clock, because the status already names unreachable nodes.
+func describeProblem(warning error) metadata.RetentionProblem {
+	if _, isMissing := errors.AsType[missingClockError](warning); warning == nil || isMissing {
+		return metadata.RetentionProblem{}
+	}
+	severity := metadata.SeverityWarning
+	if delay, isDelayed := errors.AsType[delayError](warning); isDelayed && delay.lead <= maxNoticeDelay {
+		severity = metadata.SeverityNotice
+	}
+	return metadata.RetentionProblem{Severity: severity, Message: warning.Error()}
+}

@@ -1,0 +1,338 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+)
+
+const (
+	// advanceInterval is the time between checks whether the record's floors are due to rise.
+	advanceInterval = time.Minute
+	// logInterval is the time between checks whether a shard lacks the record's floors, and between calls of updateProblem.
+	logInterval  = 2 * time.Second
+	writeTimeout = 10 * time.Second
+)
+
+// Cluster holds the replicated record; see metadata.Agent.
+type Cluster interface {
+	Map() *metadata.Map
+	Subscribe(observe func(*metadata.Map))
+	RefreshMap(ctx context.Context) error
+	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
+}
+
+// Engine runs the node's replicas; see engine.Engine.
+type Engine interface {
+	Status() []replica.Status
+	Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []replica.ReadResult
+	Write(parts []replica.Part, deadline time.Time, isBackfill bool)
+}
+
+// Config configures a Service.
+type Config struct {
+	Cluster   Cluster
+	Engine    Engine
+	Queries   *query.Service
+	ReadClock ClockReader
+	Format    *topology.ClusterFormat
+	Logger    *slog.Logger
+	// ReadUptime is wal.ReadUptime. A single node stores what it has measured at ClockPath.
+	ReadUptime func() (bootID string, uptime time.Duration, err error)
+	FS         vfs.FS
+	ClockPath  string
+}
+
+// Service is one node's part of retention and deletion. It is safe for concurrent use.
+type Service struct {
+	config  Config
+	current atomic.Pointer[settings]
+	checked atomic.Pointer[checkedProblem]
+	clock   clockWatch
+}
+
+// NewService returns a Service for a node that is a member of a cluster.
+func NewService(config Config) *Service {
+	s := &Service{config: config}
+	s.clock.config = &s.config
+	config.Cluster.Subscribe(func(clusterMap *metadata.Map) {
+		decoded, err := decodeSettings(clusterMap.Records[RecordKey])
+		if err != nil {
+			config.Logger.Error("this node does not apply retention", "error", err)
+		}
+		s.current.Store(&decoded)
+	})
+	return s
+}
+
+// ReadingsFloor returns the oldest timestamp that may be written. It does not depend on this node's clock.
+func (s *Service) ReadingsFloor() int64 { return s.current.Load().Floors.Readings }
+
+// Describe returns the settings, with a warning if the floors cannot rise.
+func (s *Service) Describe(ctx context.Context) Status {
+	current := *s.current.Load()
+	status := current.describe()
+	if _, err := s.planAdvance(ctx, current); err != nil {
+		status.Warning = err.Error()
+	}
+	return status
+}
+
+var errNotConfirmed = errors.New("the change removes data and is not confirmed")
+
+// Change holds the settings that an update replaces. The others are nil.
+type Change struct {
+	Readings, Rollups *Period
+	Directions        *store.Directions
+}
+
+// Update applies change. Unless isConfirmed, it only describes a change that raises a floor.
+func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (Status, error) {
+	if change.Directions != nil && !s.config.Format.Allows(topology.Format2) {
+		return Status{}, &metadata.RefusalError{Message: "directions can be declared once every node has been upgraded"}
+	}
+	var next settings
+	var now time.Time
+	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
+		next = previous
+		next.Readings, next.Rollups = *cmp.Or(change.Readings, &previous.Readings), *cmp.Or(change.Rollups, &previous.Rollups)
+		if isConfirmed || previous.Readings == Forever {
+			next.Epoch = s.config.Cluster.Map().Epoch()
+		}
+		if change.Directions != nil {
+			next.Directions = *change.Directions
+			next.HasDirections = true
+		}
+		if next.Rollups != Forever && (next.Readings == Forever || next.Readings > next.Rollups) {
+			return next, &metadata.RefusalError{Message: fmt.Sprintf(
+				"rollups would be kept for %v and readings for %v; rollups must be kept at least as long", next.Rollups, next.Readings)}
+		}
+		var err error
+		next, now, err = s.computeDueFloors(ctx, next)
+		if err == nil && next.Floors != previous.Floors && !isConfirmed {
+			err = errNotConfirmed
+		}
+		return next, err
+	})
+	if err == nil && isConfirmed && !now.IsZero() {
+		s.logClockError(s.clock.trust(now))
+	}
+	status := next.describe()
+	if errors.Is(err, errNotConfirmed) {
+		status.Applied = false
+		return status, nil
+	} else if err != nil || next.Floors == defaultSettings.Floors && !next.HasDirections {
+		return status, err
+	}
+	if err := s.writeSettings(s.listShards(), next); err != nil {
+		status.Warning = fmt.Sprintf("%v; they apply the settings once they have a leader", err)
+	} else if err := next.checkEpoch(s.config.Cluster.Map().Epoch()); err != nil {
+		status.Warning = err.Error()
+	}
+	return status, nil
+}
+
+func (s *Service) updateSettings(ctx context.Context, change func(previous settings) (settings, error)) error {
+	return s.config.Cluster.UpdateRecord(ctx, RecordKey, func(record string) (string, error) {
+		decoded, err := decodeSettings(record)
+		if err == nil {
+			decoded, err = change(decoded)
+		}
+		return decoded.encode(), err
+	})
+}
+
+// computeDueFloors also returns the agreed time, or zero if it has read no clock.
+func (s *Service) computeDueFloors(ctx context.Context, current settings) (settings, time.Time, error) {
+	if current.Readings == Forever {
+		return current, time.Time{}, nil
+	}
+	now, err := readAgreedTime(ctx, s.config.Cluster.Map().ShardNodes(topology.MetadataShard), s.config.ReadClock)
+	if err != nil {
+		return current, now, err
+	}
+	return current.raiseFloors(now), now, nil
+}
+
+// planAdvance returns the settings with the floors that may rise without a confirmation, and a warning if those are not the due ones.
+func (s *Service) planAdvance(ctx context.Context, current settings) (_ settings, warning error) {
+	next, now, err := s.computeDueFloors(ctx, current)
+	if err != nil || now.IsZero() {
+		return current, err
+	}
+	if err := current.checkEpoch(s.config.Cluster.Map().Epoch()); err != nil {
+		return current, err
+	}
+	maxAdvance := maxAutomaticAdvance
+	if len(s.config.Cluster.Map().ShardNodes(topology.MetadataShard)) == 1 {
+		maxAdvance = maxSingleClockAdvance
+		measured, err := s.clock.measureTime(current.findLastAdvanceTime(now))
+		if err != nil {
+			return current, err
+		}
+		if lead := now.Sub(measured); lead > maxClockSkew {
+			next = current.raiseFloors(measured)
+			warning = delayError{lead}
+		}
+	}
+	if err := current.checkAutomaticAdvance(next, maxAdvance); err != nil {
+		return current, err
+	}
+	return next, warning
+}
+
+// logClockError does not fail its caller, because retention must also free a full disk.
+func (s *Service) logClockError(err error) {
+	if err != nil {
+		s.config.Logger.Warn("cannot store the measured running time; after a restart, retention may be delayed", "path", s.config.ClockPath, "error", err)
+	}
+}
+
+// Run raises the floors of the record and of the shards that this node leads, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { s.runPeriodically(ctx, advanceInterval, s.advanceFloors) })
+	loops.Go(func() { s.runPeriodically(ctx, logInterval, s.updateProblem) })
+	s.runPeriodically(ctx, logInterval, s.logFloors)
+	loops.Wait()
+}
+
+func (s *Service) runPeriodically(ctx context.Context, interval time.Duration, task func(context.Context) error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		if *s.current.Load() == defaultSettings {
+			continue
+		}
+		if err := task(ctx); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("cannot raise the retention floors", "error", err)
+		}
+	}
+}
+
+// listLedShards returns the data shards that this node leads, and whether it leads the metadata group.
+func (s *Service) listLedShards() (shards []topology.ShardID, leadsMetadata bool) {
+	for _, status := range s.config.Engine.Status() {
+		if status.Shard == topology.MetadataShard {
+			leadsMetadata = status.IsLeader
+		} else if status.IsLeader {
+			shards = append(shards, status.Shard)
+		}
+	}
+	return shards, leadsMetadata
+}
+
+// advanceFloors raises the record's floors as days pass.
+func (s *Service) advanceFloors(ctx context.Context) error {
+	if _, leadsMetadata := s.listLedShards(); !leadsMetadata {
+		return nil
+	}
+	current := *s.current.Load()
+	next, warning := s.planAdvance(ctx, current)
+	s.logClockError(s.clock.saveReading())
+	if next == current {
+		return warning
+	}
+	// The cached record may be outdated, so the step is planned again from the committed one.
+	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
+		next, warning = s.planAdvance(ctx, previous)
+		if next == previous {
+			return next, warning
+		}
+		return next, nil
+	})
+	return cmp.Or(err, warning)
+}
+
+// logFloors writes the record's floors and directions to the led shards that lack them.
+func (s *Service) logFloors(ctx context.Context) error {
+	current := *s.current.Load()
+	lagging, hasOtherDirections := s.findLaggingShards(ctx, current)
+	if hasOtherDirections {
+		// Unlike floors, directions have no order: those of the shard may be newer than this node's map.
+		refreshCtx, cancel := context.WithTimeout(ctx, logInterval)
+		defer cancel()
+		if err := s.config.Cluster.RefreshMap(refreshCtx); err != nil {
+			return err
+		}
+		current = *s.current.Load()
+		lagging, _ = s.findLaggingShards(ctx, current)
+	}
+	return s.writeSettings(lagging, current)
+}
+
+// findLaggingShards returns the led shards whose log differs from current, and whether the directions of any do.
+func (s *Service) findLaggingShards(ctx context.Context, current settings) (lagging []topology.ShardID, hasOtherDirections bool) {
+	floors := current.Floors
+	shards, _ := s.listLedShards()
+	for index, result := range s.config.Engine.Read(ctx, shards, false) {
+		if result.Err != nil {
+			continue
+		}
+		logged := result.Snapshot.LoggedFloors()
+		isDifferent := current.HasDirections && result.Snapshot.Directions() != current.Directions
+		hasOtherDirections = hasOtherDirections || isDifferent
+		if logged.Readings < floors.Readings || logged.Rollups < floors.Rollups || isDifferent {
+			lagging = append(lagging, shards[index])
+		}
+		result.Snapshot.Release()
+	}
+	return lagging, hasOtherDirections
+}
+
+// writeSettings logs the directions before the floors, so that no reading expires under an earlier declaration.
+func (s *Service) writeSettings(shards []topology.ShardID, current settings) error {
+	if current.HasDirections {
+		if err := s.writeCommand(shards, store.EncodeDirections(current.Directions)); err != nil {
+			return err
+		}
+	}
+	return s.writeCommand(shards, store.EncodeRetention(current.Floors.Readings, current.Floors.Rollups))
+}
+
+func (s *Service) listShards() []topology.ShardID {
+	shards := make([]topology.ShardID, s.config.Cluster.Map().ShardCount)
+	for index := range shards {
+		shards[index] = topology.ShardID(index)
+	}
+	return shards
+}
+
+// writeCommand returns nil once every shard has committed command.
+func (s *Service) writeCommand(shards []topology.ShardID, command []byte) error {
+	if len(shards) == 0 {
+		return nil
+	}
+	parts := make([]replica.Part, len(shards))
+	for index, shard := range shards {
+		parts[index] = replica.Part{Shard: shard, Command: command}
+	}
+	s.config.Engine.Write(parts, time.Now().Add(writeTimeout), false)
+	var failed []replica.Part
+	for _, part := range parts {
+		if part.Outcome != replica.Committed {
+			failed = append(failed, part)
+		}
+	}
+	if len(failed) > 0 {
+		return fmt.Errorf("%d of %d shards have not confirmed, among them shard %d (%s). "+
+			"If `sensorlog status` shows a full disk, first remove files other than sensorlog's, or enlarge it",
+			len(failed), len(parts), failed[0].Shard, failed[0].Reason)
+	}
+	return nil
+}

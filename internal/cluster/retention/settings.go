@@ -1,0 +1,184 @@
+// Package retention removes data through the shards' logs: by age, and by selector and time range.
+// docs/retention.md describes both.
+package retention
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+)
+
+const (
+	// RecordKey names the cluster map's record that holds the settings.
+	RecordKey     = "retention"
+	recordVersion = 1
+
+	day       = 24 * time.Hour
+	minPeriod = Period(day)
+	maxPeriod = Period(200 * 365 * day)
+	// maxAutomaticAdvance is the furthest that a floor moves at once without an operator's confirmation.
+	maxAutomaticAdvance = 7 * day
+	// maxSingleClockAdvance replaces it on a single node.
+	maxSingleClockAdvance = day
+	resumeAdvice          = "check the nodes' clocks, then run sensorlog retention set --confirm"
+)
+
+// Period is how long data is kept. Its text is "forever" or a Prometheus duration such as 90d.
+type Period time.Duration
+
+// Forever keeps everything.
+const Forever Period = 0
+
+func (p Period) String() string {
+	if p == Forever {
+		return "forever"
+	}
+	return model.Duration(p).String()
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Period) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Period) UnmarshalText(text []byte) error {
+	if string(text) == Forever.String() {
+		*p = Forever
+		return nil
+	}
+	duration, err := model.ParseDuration(string(text))
+	if err != nil || Period(duration) < minPeriod || Period(duration) > maxPeriod {
+		return fmt.Errorf("retention period is %.50q, expected forever or %v to %v in days, weeks or years, such as 90d; m means minutes",
+			text, minPeriod, maxPeriod)
+	}
+	*p = Period(duration)
+	return nil
+}
+
+// CheckWholeDays refuses a period such as 1y6m, which means a year and six minutes. A stored record may still have one.
+func (p Period) CheckWholeDays() error {
+	if time.Duration(p)%day != 0 {
+		return fmt.Errorf("retention period is %v, expected whole days, weeks or years, such as 548d; m means minutes", p)
+	}
+	return nil
+}
+
+// computeFloor returns the start of the oldest UTC day that the period keeps at now.
+func (p Period) computeFloor(now time.Time) int64 {
+	if p == Forever {
+		return math.MinInt64
+	}
+	return rollup.BucketStart(now.Add(-time.Duration(p)).UnixNano(), segment.Day)
+}
+
+// settings is the replicated record.
+// Invariant: Floors never decrease, and no shard logs a floor before it is committed here.
+type settings struct {
+	Version  int          `json:"version"`
+	Readings Period       `json:"readings"`
+	Rollups  Period       `json:"rollups"`
+	Floors   store.Floors `json:"floors"`
+	// Directions applies only if HasDirections is set. Otherwise the shards keep theirs.
+	Directions    store.Directions `json:"directions,omitempty"`
+	HasDirections bool             `json:"has_directions,omitempty"`
+	// Epoch is the metadata group's epoch in which the periods were last set or confirmed. A later one may have lost a change of them.
+	Epoch uint32 `json:"epoch,omitempty"`
+}
+
+var defaultSettings = settings{Version: recordVersion, Floors: store.Floors(segment.NoFloors)}
+
+// EncodeRestoredSettings returns the record of a restored cluster, which keeps everything from floors on.
+func EncodeRestoredSettings(floors store.Floors, directions store.Directions) string {
+	return settings{Version: recordVersion, Floors: floors, Directions: directions, HasDirections: directions != ""}.encode()
+}
+
+func (s settings) encode() string {
+	encoded, _ := json.Marshal(s) // No field can fail to encode.
+	return string(encoded)
+}
+
+func decodeSettings(record string) (settings, error) {
+	decoded := defaultSettings
+	if record == "" {
+		return decoded, nil
+	}
+	if err := json.Unmarshal([]byte(record), &decoded); err != nil {
+		return defaultSettings, fmt.Errorf("parsing the retention record: %w", err)
+	}
+	if decoded.Version != recordVersion {
+		return defaultSettings, fmt.Errorf("the retention record has version %d, expected %d", decoded.Version, recordVersion)
+	}
+	return decoded, nil
+}
+
+// raiseFloors returns the settings with the floors that are due at now.
+func (s settings) raiseFloors(now time.Time) settings {
+	s.Floors.Readings = max(s.Floors.Readings, s.Readings.computeFloor(now))
+	s.Floors.Rollups = max(s.Floors.Rollups, s.Rollups.computeFloor(now))
+	return s
+}
+
+// findLastAdvanceTime returns the earliest time at which the readings floor is due, or now if that is earlier.
+func (s settings) findLastAdvanceTime(now time.Time) time.Time {
+	if due := time.Unix(0, s.Floors.Readings).UTC().Add(time.Duration(s.Readings)); due.Before(now) {
+		return due
+	}
+	return now
+}
+
+// checkAutomaticAdvance refuses an advance that only a wrong clock or a long outage explains.
+func (s settings) checkAutomaticAdvance(next settings, maxAdvance time.Duration) error {
+	limit := int64(maxAdvance)
+	if next.Floors.Readings > s.Floors.Readings+limit || next.Floors.Rollups > s.Floors.Rollups+limit {
+		return fmt.Errorf("retention is suspended: a floor would move by more than %v at once; %s", model.Duration(maxAdvance), resumeAdvice)
+	}
+	return nil
+}
+
+// checkEpoch refuses periods that nobody has confirmed in the metadata group's epoch.
+func (s settings) checkEpoch(epoch uint32) error {
+	if s.Readings != Forever && s.Epoch < epoch {
+		return errors.New("retention is suspended: a forced recovery of the metadata group may have restored earlier periods; " +
+			"check them, then run sensorlog retention set --confirm")
+	}
+	return nil
+}
+
+// Policy is the retention of one kind of data.
+type Policy struct {
+	Period Period `json:"period"`
+	// Floor is the oldest time that is kept, or zero if nothing has expired.
+	Floor time.Time `json:"floor,omitzero"`
+}
+
+// Status is the body of the replies of /api/v1/retention.
+type Status struct {
+	Readings Policy `json:"readings"`
+	Rollups  Policy `json:"rollups"`
+	// Directions selects the series whose circular means outlast their readings.
+	Directions []string `json:"directions"`
+	// Applied is false for a change that removes data and was not confirmed.
+	Applied bool   `json:"applied"`
+	Warning string `json:"warning,omitempty"`
+}
+
+func (s settings) describe() Status {
+	return Status{
+		Readings: describePolicy(s.Readings, s.Floors.Readings), Rollups: describePolicy(s.Rollups, s.Floors.Rollups),
+		Directions: append([]string{store.DefaultDirections}, s.Directions.ListSelectors()...), Applied: true,
+	}
+}
+
+func describePolicy(period Period, floor int64) Policy {
+	if floor == math.MinInt64 {
+		return Policy{Period: period}
+	}
+	return Policy{Period: period, Floor: time.Unix(0, floor).UTC()}
+}

@@ -1,0 +1,121 @@
+package security
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+)
+
+// ErrInvalidToken reports a token that is certainly not valid.
+var ErrInvalidToken = errors.New("the token is unknown, revoked or expired")
+
+// Cluster is the part of metadata.Agent that replicates the tokens.
+type Cluster interface {
+	Subscribe(observe func(*metadata.Map))
+	RefreshMap(ctx context.Context) error
+	CompareMaps(ctx context.Context) error
+	ReplicateMap(ctx context.Context) error
+	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
+}
+
+// TokenStore is one node's view of the cluster's tokens. It is safe for concurrent use.
+type TokenStore struct {
+	cluster         Cluster
+	hasCertificates bool
+	index           atomic.Pointer[tokenIndex]
+	// isAnnounced says that the map has the record at announcementKey.
+	isAnnounced atomic.Bool
+
+	// refresh brings the index up to every change that was committed before it started.
+	refresh, confirmation sharedCall
+	// confirmationTime is the start of the last successful confirmation, or nil.
+	confirmationTime atomic.Pointer[time.Time]
+	// activityTime is when Run last ran, or nil.
+	activityTime atomic.Pointer[time.Time]
+}
+
+// tokenIndex is the immutable, decoded form of one version of the token record.
+type tokenIndex struct {
+	encoded string
+	// byHash has hexadecimal keys. The time of a lookup depends on the hash only, so it reveals no secret.
+	byHash map[string]*Token
+	err    error
+}
+
+// NewTokenStore follows the tokens of cluster. hasCertificates says that the node runs with TLS.
+func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
+	s := &TokenStore{cluster: cluster, hasCertificates: hasCertificates}
+	s.refresh.function = cluster.RefreshMap
+	s.confirmation.function = s.runConfirmation
+	s.index.Store(&tokenIndex{})
+	cluster.Subscribe(func(clusterMap *metadata.Map) {
+		if encoded := clusterMap.Records[recordKey]; encoded != s.index.Load().encoded {
+			record, err := decodeRecord(encoded)
+			index := &tokenIndex{encoded, make(map[string]*Token, len(record.Tokens)), err}
+			for _, token := range record.Tokens {
+				index.byHash[token.Hash] = &token.Token
+			}
+			s.index.Store(index)
+		}
+		s.isAnnounced.Store(clusterMap.Records[announcementKey] != "")
+	})
+	return s
+}
+
+// IsRequired reports whether clients must authenticate: always with TLS, and otherwise from the first token on.
+// A false result holds only after Confirm.
+func (s *TokenStore) IsRequired() bool { return s.hasCertificates || s.index.Load().encoded != "" }
+
+// Authenticate returns the roles of a secret. An error other than ErrInvalidToken
+// means that the node cannot check it now. A known secret needs no other node.
+func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, error) {
+	if !strings.HasPrefix(secret, secretPrefix) || len(secret) > maxSecretBytes {
+		return 0, ErrInvalidToken
+	}
+	token := s.FindToken(secret)
+	if token == nil {
+		// The token may be newer than this node's map, and clients discard their data on 401.
+		err := errors.Join(s.refresh.await(ctx), s.index.Load().err)
+		token = s.FindToken(secret)
+		if token == nil && err != nil {
+			return 0, fmt.Errorf("this node cannot check the token yet: %w", err)
+		}
+	}
+	if token == nil || token.isExpired() {
+		return 0, ErrInvalidToken
+	}
+	return token.Roles, nil
+}
+
+// MayHaveMissedFirstToken reports whether secret has the form of a token, although this node requires none and cannot ask the metadata group.
+func (s *TokenStore) MayHaveMissedFirstToken(ctx context.Context, secret string) bool {
+	if s.IsRequired() {
+		return false
+	}
+	_, err := s.Authenticate(ctx, secret)
+	return err != nil && !errors.Is(err, ErrInvalidToken)
+}
+
+// FindToken returns the token of a secret if this node knows it, and otherwise nil. It may have expired.
+func (s *TokenStore) FindToken(secret string) *Token {
+	var input [maxSecretBytes]byte
+	var key [2 * sha256.Size]byte
+	hash := sha256.Sum256(append(input[:0], secret...))
+	hex.Encode(key[:], hash[:])
+	return s.index.Load().byHash[string(key[:])]
+}
+
+var secretPattern = regexp.MustCompile(secretPrefix + `\w+`)
+
+// RedactSecrets hides the secrets in text that is to be logged.
+func RedactSecrets(text string) string {
+	return secretPattern.ReplaceAllString(text, secretPrefix+"...")
+}

@@ -1,0 +1,202 @@
+package security
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+)
+
+// fakeGroup is the committed state of a metadata group.
+type fakeGroup struct {
+	mutex        sync.Mutex
+	record       string
+	isDown       bool
+	refreshCount int
+}
+
+// fakeAgent receives a map only when it asks for one. Each refresh takes 10 ms after it has read the record.
+type fakeAgent struct {
+	group   *fakeGroup
+	observe func(*metadata.Map)
+}
+
+func (a *fakeAgent) Subscribe(observe func(*metadata.Map)) { a.observe = observe }
+
+func (a *fakeAgent) RefreshMap(context.Context) error {
+	a.group.mutex.Lock()
+	a.group.refreshCount++
+	record, isDown := a.group.record, a.group.isDown
+	a.group.mutex.Unlock()
+	time.Sleep(10 * time.Millisecond)
+	if isDown {
+		return errors.New("the metadata group has no leader")
+	}
+	a.observe(&metadata.Map{Records: map[string]string{recordKey: record}})
+	return nil
+}
+
+func (a *fakeAgent) CompareMaps(context.Context) error { return errors.New("no other node answers") }
+
+func (a *fakeAgent) ReplicateMap(context.Context) error { return nil }
+
+// UpdateRecord runs change twice, as the agent does after a controller failure.
+func (a *fakeAgent) UpdateRecord(_ context.Context, key string, change func(string) (string, error)) error {
+	if key != recordKey {
+		return nil
+	}
+	a.group.mutex.Lock()
+	defer a.group.mutex.Unlock()
+	for range 2 {
+		next, err := change(a.group.record)
+		if err != nil {
+			return err
+		}
+		a.group.record = next
+	}
+	a.observe(&metadata.Map{Records: map[string]string{key: a.group.record}})
+	return nil
+}
+
+func (g *fakeGroup) newStore(hasCertificates bool) *TokenStore {
+	return NewTokenStore(&fakeAgent{group: g}, hasCertificates)
+}
+
+func createToken(t testing.TB, store *TokenStore, roles Roles) IssuedToken {
+	t.Helper()
+	issued, err := store.Create(t.Context(), roles, "gateway")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return issued
+}
+
+// requireRoles expects ErrInvalidToken if expected is empty.
+func requireRoles(t *testing.T, store *TokenStore, secret string, expected Roles) {
+	t.Helper()
+	actual, err := store.Authenticate(t.Context(), secret)
+	if actual != expected || errors.Is(err, ErrInvalidToken) != (expected == 0) {
+		t.Fatalf("Authenticate = %q, %v; expected %q", actual, err, expected)
+	}
+}
+
+func TestRotationAndRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &fakeGroup{}
+		store := group.newStore(true)
+		first := createToken(t, store, Read|Write)
+		second, err := store.Rotate(t.Context(), first.ID, time.Hour)
+		if err != nil || second.Description != first.Description {
+			t.Fatalf("Rotate = %+v, %v", second, err)
+		}
+		if _, err := store.Rotate(t.Context(), first.ID, 24*time.Hour); err != nil { // It must not extend the overlap.
+			t.Fatal(err)
+		}
+		if strings.Contains(group.record, strings.TrimPrefix(first.Secret, secretPrefix)) {
+			t.Fatalf("the record contains a secret: %s", group.record)
+		}
+		time.Sleep(time.Hour - time.Second)
+		requireRoles(t, store, first.Secret, Read|Write)
+		requireRoles(t, store, second.Secret, Read|Write)
+		time.Sleep(time.Second)
+		requireRoles(t, store, first.Secret, 0)
+		requireRoles(t, store, second.Secret, Read|Write)
+		if tokens, err := store.List(t.Context()); err != nil || len(tokens) != 2 || tokens[0].ID != second.ID {
+			t.Fatalf("List = %+v, %v; expected the two replacements", tokens, err)
+		}
+		if err := store.Revoke(t.Context(), second.ID); err != nil {
+			t.Fatal(err)
+		}
+		requireRoles(t, store, second.Secret, 0)
+		if err := store.Revoke(t.Context(), second.ID); !errors.Is(err, errUnknownID) {
+			t.Fatalf("the second Revoke returned %v, expected %v", err, errUnknownID)
+		}
+	})
+}
+
+func TestUnseenTokenIsNeverInvalid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &fakeGroup{}
+		issuer, lagging := group.newStore(true), group.newStore(true)
+		// This refresh reads the record before the token exists, and ends after the token is presented.
+		go func() { _, _ = lagging.Authenticate(t.Context(), secretPrefix+"unknown") }()
+		time.Sleep(time.Millisecond)
+		known := createToken(t, issuer, Write)
+		requireRoles(t, lagging, known.Secret, Write)
+
+		unseen := createToken(t, issuer, Write)
+		group.isDown = true
+		if _, err := lagging.Authenticate(t.Context(), unseen.Secret); err == nil || errors.Is(err, ErrInvalidToken) {
+			t.Fatalf("Authenticate without the metadata group returned %v, expected a temporary error", err)
+		}
+		requireRoles(t, lagging, known.Secret, Write)
+		requireRoles(t, lagging, "password", 0)
+	})
+}
+
+func TestUnknownTokensShareRefreshes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &fakeGroup{}
+		store := group.newStore(true)
+		var requests sync.WaitGroup
+		for range 1000 {
+			requests.Go(func() { requireRoles(t, store, secretPrefix+"unknown", 0) })
+			time.Sleep(time.Millisecond)
+		}
+		requests.Wait()
+		if limit := int(time.Second/refreshInterval) + 2; group.refreshCount > limit {
+			t.Fatalf("%d refreshes in one second, expected at most %d", group.refreshCount, limit)
+		}
+	})
+}
+
+func TestClusterWithoutCertificatesKeepsAnAdminToken(t *testing.T) {
+	store := (&fakeGroup{}).newStore(false)
+	if _, err := store.Create(t.Context(), Write, ""); err == nil || store.IsRequired() {
+		t.Fatalf("a write token as the first: error %v, IsRequired %t; expected a refusal", err, store.IsRequired())
+	}
+	admin := createToken(t, store, Admin)
+	if err := store.Revoke(t.Context(), admin.ID); err == nil || !store.IsRequired() {
+		t.Fatalf("revoking the only admin token: error %v, IsRequired %t; expected a refusal", err, store.IsRequired())
+	}
+	if _, err := store.Rotate(t.Context(), admin.ID, 0); err != nil {
+		t.Fatal(err)
+	}
+	requireRoles(t, store, admin.Secret, 0)
+}
+
+func TestUnreadableRecordGrantsNothing(t *testing.T) {
+	store := (&fakeGroup{record: `{"format_version":2}`}).newStore(false)
+	roles, err := store.Authenticate(t.Context(), secretPrefix+"unknown")
+	if roles != 0 || err == nil || errors.Is(err, ErrInvalidToken) || !store.IsRequired() {
+		t.Fatalf("Authenticate = %q, %v, IsRequired = %t; expected a temporary error", roles, err, store.IsRequired())
+	}
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	f.Add(`{"format_version":1,"tokens":[{"id":"a","roles":"read,write","sha256":"00","expires_at":"2100-01-01T00:00:00Z"}]}`)
+	f.Fuzz(func(t *testing.T, encoded string) {
+		if record, err := decodeRecord(encoded); err == nil && record.FormatVersion != recordFormatVersion {
+			t.Fatalf("accepted format version %d", record.FormatVersion)
+		}
+	})
+}
+
+func BenchmarkAuthenticate(b *testing.B) {
+	store := (&fakeGroup{}).newStore(true)
+	var secret string
+	for range 300 {
+		secret = createToken(b, store, Write).Secret
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := store.Authenticate(b.Context(), secret); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

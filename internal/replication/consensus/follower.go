@@ -1,0 +1,123 @@
+package consensus
+
+import "github.com/juniper-grid/sensorlog/internal/cluster/topology"
+
+// acknowledgment is the prefix that matches the current term's leader. It is
+// sent with the next write, so one response covers every append since the last.
+type acknowledgment struct {
+	isPending bool
+	leader    topology.ReplicaID
+	index     topology.LogIndex
+	epoch     uint64
+}
+
+// SegmentOffer is a leader's request to fetch the segment after the applied index.
+type SegmentOffer struct {
+	From topology.ReplicaID
+	// IsUrgent means that the group cannot commit without this replica.
+	IsUrgent bool
+	// CompactedIndex is the last index that the leader has only in segments. Until it has applied that, the replica needs no further offer.
+	CompactedIndex topology.LogIndex
+}
+
+// TakeSegmentOffer returns the latest offer once. The leader repeats it while it applies.
+func (r *Replica) TakeSegmentOffer() (SegmentOffer, bool) {
+	offer := r.offer
+	r.offer = SegmentOffer{}
+	return offer, offer.From != 0
+}
+
+// HasDiverged reports whether the replica has stopped because a leader's log has another history than its own.
+// That takes more lost disks than the fault model allows.
+func (r *Replica) HasDiverged() bool { return r.hasDiverged }
+
+// contradictsCommit reports whether another entry than the one at position is committed at its index.
+func (r *Replica) contradictsCommit(position Position) bool {
+	return position.Index <= r.commit && position.Index >= r.log.base.Index && !r.log.contains(position) &&
+		EpochOf(r.log.position(r.commit).Term) == EpochOf(r.hard.Term)
+}
+
+func (r *Replica) handleLeaderMessage(m *Message) {
+	if r.role == Leader || r.contradictsCommit(m.Commit) || m.Kind == MessageAppend && r.contradictsCommit(m.Position) {
+		r.hasDiverged = true
+		r.becomeFollower(r.hard.Term, 0)
+		return
+	}
+	r.role = Follower
+	r.leader = m.From
+	r.leaderContact = r.now
+	if r.electionDeadline < r.now+r.config.ElectionTicks {
+		r.resetElectionDeadline()
+	}
+	switch m.Kind {
+	case MessageAppend:
+		r.handleAppend(m)
+	case MessageHeartbeat:
+		r.handleCommitNotice(m.Commit)
+		response := Message{
+			Kind: MessageHeartbeatResponse, To: m.From, Nonce: m.Nonce, Epoch: m.Epoch,
+			Flag: r.recovery != nil, Commit: Position{Index: r.applied},
+		}
+		if r.config.DeclinesTransfers {
+			response.Position.Index = declinesAnyTransfer
+			if r.config.IsOnlySlow {
+				response.Position.Index = declinesAsSlow
+			}
+		}
+		if r.config.IsDiskLow {
+			response.Position.Term = diskLowMark
+		}
+		r.send(response)
+	case MessageSegmentOffer:
+		r.acknowledgment.epoch = m.Epoch
+		if r.applied <= m.Position.Index { // Otherwise the offer predates an install.
+			r.offer = SegmentOffer{From: m.From, IsUrgent: m.Flag, CompactedIndex: topology.LogIndex(m.Nonce)}
+		}
+	case MessageTimeoutNow:
+		if r.canCampaign() {
+			r.campaign(true)
+		}
+	}
+}
+
+func (r *Replica) handleAppend(m *Message) {
+	index := m.Position.Index
+	// Committed entries match every current leader's log, even if they are compacted here.
+	if index >= r.commit && !r.log.contains(m.Position) {
+		hint := r.commit
+		if index > r.log.lastIndex() {
+			hint = r.log.lastIndex()
+		}
+		r.send(Message{
+			Kind: MessageAppendResponse, To: m.From, Flag: true, Epoch: m.Epoch,
+			Position: Position{Index: hint}, Commit: Position{Index: r.applied},
+		})
+		return
+	}
+	for _, entry := range m.Entries {
+		index++
+		if index <= r.commit || r.log.contains(Position{Index: index, Term: entry.Term}) {
+			continue
+		}
+		if index <= r.log.lastIndex() {
+			r.log.truncate(index - 1)
+		}
+		r.log.append(entry)
+		if entry.Kind == EntryMembership {
+			r.recordMemberLineages()
+		}
+	}
+	r.handleCommitNotice(m.Commit)
+	r.acknowledge(max(index, r.commit), m.Epoch)
+}
+
+func (r *Replica) handleCommitNotice(notice Position) {
+	if notice.Index > r.commit && r.log.contains(notice) {
+		r.commit = notice.Index
+		r.lastNotice = commitNotice{r.leader, notice.Index, r.findPeerLineage(r.leader)}
+	}
+}
+
+func (r *Replica) acknowledge(index topology.LogIndex, epoch uint64) {
+	r.acknowledgment = acknowledgment{isPending: true, leader: r.leader, index: max(index, r.acknowledgment.index), epoch: epoch}
+}

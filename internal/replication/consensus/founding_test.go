@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+)
+
+// replaceDisk restarts a founder on an empty disk that is known not to be its first.
+func (c *testCluster) replaceDisk(ids ...topology.ReplicaID) {
+	for _, id := range ids {
+		c.restore(id, DurableState{HardState: HardState{DataLoss: LossProven}, Membership: Membership{Voters: []topology.ReplicaID{A, B, C}}})
+	}
+}
+
+// forgetHistory lets the invariants follow a log that starts again at index 1.
+func (c *testCluster) forgetHistory() {
+	c.dropMessages()
+	c.committedTerms = nil
+}
+
+func TestFoundersOnReplacedDisksWaitForForcedRecovery(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, B, C)
+	c.replaceDisk(A, B, C)
+	c.forgetHistory()
+	c.tick(10*electionTicks, A, B, C)
+	for id, n := range c.nodes {
+		if n.Term() != 0 || !n.IsMajorityLost() {
+			t.Fatalf("replica %v is in term %d (majority lost: %t), expected it to wait in term 0", id, n.Term(), n.IsMajorityLost())
+		}
+	}
+	expected := NewEpochTerm(7, 1000)
+	c.nodes[A].ForceRecovery(expected)
+	c.requireProgress(A)
+	if actual := c.nodes[A].Term(); actual != expected+1 || EpochOf(actual) != 7 {
+		t.Errorf("term = %d, expected %d in epoch 7", actual, expected+1)
+	}
+}
+
+func TestOneFounderOnItsFirstDiskLetsTheGroupForm(t *testing.T) {
+	c := newCluster(t)
+	c.wipe(A)
+	c.replaceDisk(B, C)
+	c.forgetHistory()
+	clear(c.leaders)
+	c.requireProgress(A, B, C)
+}
+
+// The survivor has a new ID, and reboots after each of its syncs. It must stay from the first one after which it has applied
+// an entry. Before then its disk lacks the commit index, and the reboot cancels the recovery.
+func TestSurvivorOutranksThePlacementOfTheEarlierEpoch(t *testing.T) {
+	for syncCount, expectedToStay := range []bool{false, false, false, true} {
+		c := newCluster(t)
+		c.forgetHistory()
+		survivor := topology.NewReplicaID(A.Node(), 7)
+		c.placement = Placement{Replicas: []topology.ReplicaID{A, B, C}}
+		c.start(survivor, DurableState{})
+		n := c.nodes[survivor]
+		n.ForceRecovery(0)
+		for range syncCount {
+			syncOnce(n, true)
+		}
+		if hasApplied := n.NextCommitted() != nil; hasApplied != expectedToStay || (n.disk.Commit > 0) != expectedToStay {
+			t.Fatalf("after %d syncs the survivor has applied an entry: %t, with durable commit index %d; expected %t", syncCount, hasApplied, n.disk.Commit, expectedToStay)
+		}
+		c.reboot(survivor)
+		c.run(survivor)
+		if !expectedToStay {
+			if epoch := EpochOf(c.nodes[survivor].Term()); epoch != 0 {
+				t.Fatalf("after %d syncs the survivor is in epoch %d, expected 0", syncCount, epoch)
+			}
+			continue
+		}
+		if successor := c.nodes[survivor].FindSuccessor(); successor != 0 {
+			t.Fatalf("the survivor would delete itself for replica %v", successor)
+		}
+		c.requireProgress(survivor)
+	}
+}

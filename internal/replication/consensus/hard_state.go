@@ -1,0 +1,99 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
+)
+
+// spentVote is the vote of a replica that may have voted in its term and forgotten for whom.
+const spentVote topology.ReplicaID = math.MaxUint64
+
+// DataLoss is the evidence that a recovering replica's disk lacks something that the replica promised.
+type DataLoss uint8
+
+// The values of DataLoss, from the weakest evidence to the strongest. They are part of the WAL format.
+const (
+	// LossUnproven is the state after a reboot.
+	LossUnproven DataLoss = iota
+	// LossSuperseded means that another copy of the replica has started since. It may not have promised anything.
+	LossSuperseded
+	// LossProven means that the disk is behind its witness, is damaged, or was empty.
+	LossProven
+)
+
+// HardState is what a replica persists besides its log.
+type HardState struct {
+	Term topology.Term
+	Vote topology.ReplicaID
+	// Recovering is set while the disk may lack something that the replica promised.
+	Recovering bool
+	// DataLoss is LossUnproven unless Recovering is set.
+	DataLoss     DataLoss
+	Lineage      uint64
+	PeerLineages []Lineage
+	// Machine is the Config.Machine under which the replica last ran without recovering, or zero.
+	Machine uint64
+	// OwnToken is the token that this replica may have left with OwnToken.Replica, until that holder has voided it.
+	OwnToken Token
+	// PeerTokens are the tokens that this replica holds for others. The slice is immutable.
+	PeerTokens []Token
+}
+
+// Attributes of a HardState are encoded among its PeerLineages, under replica IDs of node 0, which does not exist.
+// A release that knows no attributes therefore reads the same record.
+const (
+	attributeDataLoss topology.ReplicaID = (iota + 1) << 32
+	attributeMachine
+	attributeOwnTokenHolder
+	attributeOwnTokenValue
+	attributePeerTokenOwner
+	attributePeerTokenValue
+)
+
+// Append appends the encoding of h to dst.
+func (h *HardState) Append(dst []byte) []byte {
+	pairs := []Lineage{
+		{attributeDataLoss, uint64(h.DataLoss)},
+		{attributeMachine, h.Machine},
+		{attributeOwnTokenHolder, uint64(h.OwnToken.Replica)},
+		{attributeOwnTokenValue, h.OwnToken.Value},
+	}
+	pairs = slices.DeleteFunc(pairs, func(pair Lineage) bool { return pair.Number == 0 })
+	for _, token := range h.PeerTokens {
+		pairs = append(pairs, Lineage{attributePeerTokenOwner, uint64(token.Replica)}, Lineage{attributePeerTokenValue, token.Value})
+	}
+	dst = wire.AppendBool(dst, h.Recovering)
+	dst = wire.AppendUvarints(dst, uint64(h.Term), uint64(h.Vote), h.Lineage)
+	return appendLineages(dst, append(pairs, h.PeerLineages...))
+}
+
+// DecodeHardState reads a value written by HardState.Append.
+func DecodeHardState(decoder *wire.Decoder) HardState {
+	h := HardState{Recovering: decoder.Bool(), Term: topology.Term(decoder.Uvarint()), Vote: topology.ReplicaID(decoder.Uvarint()), Lineage: decoder.Uvarint()}
+	var tokenOwner topology.ReplicaID
+	for _, pair := range decodeLineages(decoder) {
+		switch pair.Replica {
+		case attributeDataLoss:
+			h.DataLoss = DataLoss(min(pair.Number, uint64(LossProven)))
+		case attributeMachine:
+			h.Machine = pair.Number
+		case attributeOwnTokenHolder:
+			h.OwnToken.Replica = topology.ReplicaID(pair.Number)
+		case attributeOwnTokenValue:
+			h.OwnToken.Value = pair.Number
+		case attributePeerTokenOwner:
+			tokenOwner = topology.ReplicaID(pair.Number)
+		case attributePeerTokenValue:
+			h.PeerTokens = append(h.PeerTokens, Token{tokenOwner, pair.Number})
+		default:
+			h.PeerLineages = append(h.PeerLineages, pair)
+		}
+	}
+	if !h.Recovering { // An earlier release has ended the recovery, and kept the attribute.
+		h.DataLoss = LossUnproven
+	}
+	return h
+}

@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+)
+
+// newRestoredCluster returns a group whose founders have installed a backup, and not run yet.
+func newRestoredCluster(t *testing.T) *testCluster {
+	c := newCluster(t)
+	c.forgetHistory()
+	clear(c.leaders)
+	c.config.RestoredTerm = 1
+	for id := range c.nodes {
+		c.restore(id, DurableState{Base: Position{Index: 1, Term: 1}, Membership: Membership{Voters: []topology.ReplicaID{A, B, C}}})
+	}
+	return c
+}
+
+// Otherwise B and C could acknowledge writes and lose their disks, and A would prove that there were none.
+func TestFirstElectionOfARestoredGroupNeedsEveryFounder(t *testing.T) {
+	c := newRestoredCluster(t)
+	if err := c.nodes[B].Vouch(); !errors.Is(err, ErrOnlyRestored) {
+		t.Errorf("Vouch() = %v, expected %v", err, ErrOnlyRestored)
+	}
+	c.run(A, B, C)
+	c.tick(10*electionTicks, B, C)
+	if len(c.leaders) > 0 {
+		t.Fatalf("leaders = %v, expected none without the vote of A", c.leaders)
+	}
+	c.requireProgress(A, B, C)
+}
+
+func TestRestoredGroupNoticesTwoLostDisksAfterItsFirstElection(t *testing.T) {
+	c := newRestoredCluster(t)
+	c.run(A, B, C)
+	c.isHeld = func(m *Message) bool { return m.To == A && m.Kind == MessageAppend }
+	c.elect(B, A, C)
+	c.commit(B, C)
+	c.dropMessages()
+	c.isHeld = nil
+	c.replaceDisk(B, C)
+	c.tick(10*electionTicks, A, B, C)
+	if c.nodes[A].LastIndex() != 1 || !c.nodes[B].IsMajorityLost() {
+		t.Fatalf("A has last index %d (majority lost: %t), expected the group to wait at index 1", c.nodes[A].LastIndex(), c.nodes[B].IsMajorityLost())
+	}
+}

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
+)
+
+func (m *hostMesh) requireCommandOutcome(command []byte, expected Outcome) {
+	m.t.Helper()
+	part := m.startCommand(originNode, command)
+	m.runTicks(ElectionTicks)
+	if part.Outcome != expected {
+		m.t.Fatalf("outcome is %d with reason %q, expected %d", part.Outcome, part.Reason, expected)
+	}
+}
+
+func encodeSecondDayBatch(field string) []byte { return encodeBatchAt(segment.Day, field) }
+
+func encodeBatchAt(timestamp int64, field string) []byte {
+	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t2"}})
+	return row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), key, timestamp, row.NamedField{Name: field, Value: row.IntValue(1)})
+}
+
+func TestExpiredSeriesDoNotCountTowardTheLimit(t *testing.T) {
+	m := newHostMesh(t)
+	m.nodes[leaderNode].options.SeriesLimitPerShard = 1
+	m.requireCommandOutcome(store.EncodeRetention(segment.Day, math.MinInt64), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("first"), SeriesLimit) // The series of t1 still has rollups.
+
+	m.requireCommandOutcome(store.EncodeRetention(segment.Day, segment.Day), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("first"), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("second"), SeriesLimit)
+	if actual := m.nodes[leaderNode].groups.find(remoteShard).store.Catalog().SeriesCount(); actual != 2 {
+		t.Fatalf("the catalog has %d series, expected 2, because silent_for lists the expired one", actual)
+	}
+
+	// The deletion of the expired series must not free its part of the limit a second time.
+	m.requireCommandOutcome(encodeTestDeletion(t, row.AllTime), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("second"), SeriesLimit)
+}
+
+func TestKnownIssueRewrittenExpiredSeriesStaysExempt(t *testing.T) {
+	m := newHostMesh(t)
+	m.nodes[leaderNode].options.SeriesLimitPerShard = 3
+	m.requireCommandOutcome(encodeSecondDayBatch("first"), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("second"), Committed)
+	m.requireCommandOutcome(store.EncodeRetention(2*segment.Day, 2*segment.Day), Committed)
+	for _, field := range []string{"third", "first", "second"} { // The first of these makes the leader count 3 expired series.
+		m.requireCommandOutcome(encodeBatchAt(2*segment.Day, field), Committed)
+	}
+	part := m.startCommand(originNode, encodeBatchAt(2*segment.Day, "fourth"))
+	m.runTicks(ElectionTicks)
+	var err error
+	if part.Outcome == Committed {
+		err = errors.New("a fourth series with readings was committed, expected a refusal at the limit of 3")
+	} else if part.Outcome != SeriesLimit {
+		t.Fatalf("outcome is %d with reason %q, expected a commit or a refusal", part.Outcome, part.Reason)
+	}
+	knownissue.ExpectFailure(t, err)
+}

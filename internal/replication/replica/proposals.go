@@ -1,0 +1,458 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
+)
+
+const (
+	// RequestIDBytes is the prefix of a command entry that identifies the Part that proposed it.
+	RequestIDBytes = frame.RequestIDBytes
+	// maxWaiters and maxLookups bound the proposals that wait for a commit, per shard, and for a disk lookup, per node.
+	maxWaiters = 4096
+	maxLookups = 4096
+)
+
+// proposal is a request of the node origin that this node append a command.
+type proposal struct {
+	frame.Proposal
+	origin topology.NodeID
+	shard  topology.ShardID
+	// data is the request ID followed by the command.
+	data []byte
+	// checkedThrough is the last index of the segments that a disk lookup has searched.
+	checkedThrough topology.LogIndex
+	// isPartialOnDisk means that a disk lookup has found the batch, with omitted rows.
+	isPartialOnDisk bool
+	// reservedBytes is the memory that the series which data defines may take, and reservedSeriesCount bounds their number.
+	reservedBytes       int64
+	reservedSeriesCount int
+}
+
+// countOmissions returns the number of rows that the sender has omitted from p, which is a valid batch.
+func (p *proposal) countOmissions() int {
+	return row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len()
+}
+
+// validateCommands fails decoder if a command entry lacks its request ID or its command.
+func validateCommands(decoder *wire.Decoder, entries []consensus.Entry) {
+	for i := range entries {
+		if entries[i].Kind == consensus.EntryCommand && len(entries[i].Data) <= RequestIDBytes {
+			decoder.Fail()
+		}
+	}
+}
+
+// waiter is an attempt that is answered once index has been applied.
+type waiter struct {
+	origin  topology.NodeID
+	attempt frame.Attempt
+	index   topology.LogIndex
+	tick    uint64
+	// key is set if the entry at index has a batch ID.
+	key    row.BatchKey
+	hasKey bool
+	// isPartial means that the entry omits rows of its batch.
+	isPartial bool
+	// isOriginal is false for a copy of an entry at or before index, whose resolution is not the copy's.
+	isOriginal          bool
+	reservedBytes       int64 // Its part of seriesMemory.reservedBytes.
+	reservedSeriesCount int   // Its part of group.reservedSeriesCount.
+}
+
+// proposalHandler validates, deduplicates and appends the commands that are proposed to this node's leaders, and answers them.
+type proposalHandler struct {
+	*groupSet
+	maintenance  *maintenance
+	persistence  *persistence
+	seriesMemory *seriesMemory
+	deletions    *deletionResolver
+	// advanceGroup is Host.advanceGroup.
+	advanceGroup func(*group)
+	// lookupCount is the number of running disk lookups.
+	lookupCount int
+}
+
+// handleProposal filters and appends a proposal. A ready leader has applied an entry
+// of its own term, so its store and its waiters together cover its whole log.
+func (h *proposalHandler) handleProposal(p *proposal) {
+	g := h.groups.find(p.shard)
+	if g == nil {
+		h.outbox.AddResult(p.origin, p.shard, &frame.Result{Attempt: p.Attempt, Outcome: frame.NotLeader})
+		return
+	}
+	if g.core.Leader() != g.leader || g.core.Term() != g.term {
+		h.advanceGroup(g)
+	}
+	switch {
+	case h.canDeferProposal(g, p):
+		h.deferProposal(g, p)
+	case !g.isLeader() || g.term != p.Term:
+		h.answer(g, p, frame.NotLeader, nil)
+	case !g.core.IsReady() || g.transfer.isInstalling:
+		h.answer(g, p, frame.NotReady, nil)
+	default:
+		h.handleCommand(g, p)
+	}
+}
+
+// handleCommand requires that g is the ready leader of p.Term.
+func (h *proposalHandler) handleCommand(g *group, p *proposal) {
+	if p.IsResend {
+		isAnswered := h.answerResend(g, p)
+		if isAnswered {
+			return
+		}
+	}
+	directoryEpoch, isStale := g.checkEpoch(p.data[RequestIDBytes:])
+	switch {
+	case isStale:
+		h.answer(g, p, StaleEpoch, frame.EncodeDirectoryEpoch(directoryEpoch))
+	case row.IsBatch(p.data[RequestIDBytes:]):
+		h.handleBatch(g, p)
+	case len(p.data) == RequestIDBytes:
+		h.answer(g, p, Invalid, []byte("the command is empty"))
+	case store.IsDeletion(p.data[RequestIDBytes:]) && h.options.Format.Allows(topology.Format2):
+		h.deletions.queueDeletion(g, p)
+	default:
+		h.appendCommand(g, p, row.BatchHeader{})
+	}
+}
+
+func (h *proposalHandler) answerWaiter(g *group, w *waiter, outcome Outcome, detail []byte) {
+	h.seriesMemory.reservedBytes -= w.reservedBytes
+	g.reservedSeriesCount -= w.reservedSeriesCount
+	h.outbox.AddResult(w.origin, g.shard, &frame.Result{Attempt: w.attempt, Outcome: outcome, Route: g.route(), Detail: detail})
+}
+
+// answerResend looks for an earlier attempt in the log, and reports whether it has dealt with p.
+func (h *proposalHandler) answerResend(g *group, p *proposal) bool {
+	after := min(max(p.SearchAfter, g.core.Base().Index), g.core.LastIndex())
+	for i, entry := range g.core.Entries(after) {
+		if entry.Kind == consensus.EntryCommand && binary.LittleEndian.Uint64(entry.Data) == p.RequestID && !isMalformedBatch(entry.Data[RequestIDBytes:]) {
+			h.answerDuplicate(g, p, after+topology.LogIndex(i)+1)
+			return true
+		}
+	}
+	if after <= p.SearchAfter {
+		return false
+	}
+	if header, _, err := row.ParseBatch(p.data[RequestIDBytes:]); err == nil && header.HasID {
+		return false // The batch ID filter covers the compacted entries.
+	}
+	h.answer(g, p, frame.Compacted, nil)
+	return true
+}
+
+// isMalformedBatch reports whether stores skip command, so that its presence in the log confirms no write.
+func isMalformedBatch(command []byte) bool {
+	_, _, err := row.ParseCheckedBatch(command)
+	return err != nil && row.IsBatch(command)
+}
+
+// answerDuplicate confirms p once its original, at index, has committed.
+func (h *proposalHandler) answerDuplicate(g *group, p *proposal, index topology.LogIndex) {
+	h.counters.Duplicates++
+	switch {
+	case index <= g.core.Applied():
+		h.answer(g, p, Committed, nil)
+	case len(g.waiters) >= maxWaiters:
+		h.answer(g, p, frame.NotReady, nil)
+	default:
+		g.waiters = append(g.waiters, waiter{origin: p.origin, attempt: p.Attempt, index: g.core.LastIndex(), tick: h.now})
+	}
+}
+
+// answerAppliedBatch confirms p, whose batch ID has been applied. recordedOmissions lists those of p that the store has too.
+func (h *proposalHandler) answerAppliedBatch(g *group, p *proposal, recordedOmissions []int) {
+	header, _, _ := row.ParseBatch(p.data[RequestIDBytes:]) // handleBatch has checked it.
+	if len(recordedOmissions) == p.countOmissions() || !h.options.Format.Allows(topology.Format5) {
+		h.answerDuplicate(g, p, 0)
+		return
+	}
+	if h.options.Shared.NeedsCompletenessRecord(header) {
+		h.lookUpCompletenessRecord(g, *p, header.Key, recordedOmissions)
+		return
+	}
+	h.answerRepetition(g, p, recordedOmissions)
+}
+
+// lookUpCompletenessRecord confirms p. It states recordedOmissions only if the applied batch had no others.
+func (h *proposalHandler) lookUpCompletenessRecord(g *group, p proposal, key row.BatchKey, recordedOmissions []int) {
+	var isComplete bool
+	h.runLookup(g, &p, func() (err error) {
+		isComplete, err = g.store.HasCompleteOmissions(key)
+		return err
+	}, func() {
+		if isComplete {
+			h.answerRepetition(g, &p, recordedOmissions)
+			return
+		}
+		h.answerDuplicate(g, &p, 0)
+	})
+}
+
+func (h *proposalHandler) answerRepetition(g *group, p *proposal, recordedOmissions []int) {
+	h.counters.Duplicates++
+	h.answer(g, p, frame.Repeated, frame.Repetition{ReadingsFloor: g.store.ReadingsFloor(), RecordedOmissions: recordedOmissions}.Encode())
+}
+
+// checkEpoch reports whether command is of another shard epoch, or of an earlier directory epoch
+// than the log's, which it returns. A command of a later directory epoch raises the shard's.
+func (g *group) checkEpoch(command []byte) (directoryEpoch sharding.DirectoryEpoch, isStale bool) {
+	epoch, hasEpoch := store.ParseEpoch(command)
+	if !hasEpoch {
+		return 0, false
+	}
+	directoryEpoch = g.store.FindDirectoryEpoch(max(sharding.DirectoryEpochOf(epoch), g.proposedDirectoryEpoch))
+	if epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term)) {
+		return directoryEpoch, false
+	}
+	return directoryEpoch, true
+}
+
+func (h *proposalHandler) handleBatch(g *group, p *proposal) {
+	command := p.data[RequestIDBytes:]
+	header, rows, err := row.ParseCheckedBatch(command)
+	// Retention comes first, so that the retry of a trimmed batch is told of its expired rows again.
+	if expiredRows := g.store.FindExpiredRows(rows, g.proposedFloor); len(expiredRows) > 0 {
+		h.answer(g, p, Expired, frame.EncodeOrdinals(expiredRows))
+		return
+	}
+	if err == nil {
+		err = g.store.CheckIDs(header, rows, p.NameChecksum, g.deletions.pendingDrops)
+	}
+	switch {
+	case errors.Is(err, store.ErrDroppedSeries), errors.Is(err, store.ErrStaleIDs) && (p.NameChecksum != 0 || !header.Untrusted):
+		h.answer(g, p, Dropped, nil)
+	case err != nil:
+		h.answer(g, p, Invalid, []byte(err.Error()))
+	case g.lacksFloor(row.ParseOmissions(command).RequiredFloor):
+		h.answer(g, p, frame.NotReady, []byte("the shard has not logged the retention floor yet"))
+	case header.HasNamedRows && g.deletions.holdsNamedRows:
+		h.answer(g, p, frame.NotReady, []byte("new series are waiting for a deletion"))
+	default:
+		h.appendBatch(g, p, header, rows)
+	}
+}
+
+// appendBatch appends a valid batch, unless its series exceed a limit or its ID is known.
+func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHeader, rows []byte) {
+	// A stored batch needs room only for series that were deleted since. Otherwise the limit comes
+	// first, which still reports the rows that an earlier release has trimmed without a record.
+	isIDFirst := h.options.Shared.RecordsOmissionsInEveryRelease(header) && len(g.store.Catalog().Dropped()) > 0
+	if isIDFirst && h.filterBatchID(g, p, header.Key) {
+		return
+	}
+	if header.HasNamedRows {
+		isAdmitted := h.seriesMemory.admitSeries(g, p, rows)
+		if !isAdmitted {
+			return
+		}
+	}
+	if header.HasID && !isIDFirst {
+		isHandled := h.filterBatchID(g, p, header.Key)
+		if isHandled {
+			return
+		}
+	}
+	if header.IsLookup {
+		h.answer(g, p, Absent, nil)
+		return
+	}
+	h.appendCommand(g, p, header)
+}
+
+// lacksFloor reports whether the log of g would still accept a timestamp below floor.
+func (g *group) lacksFloor(floor int64) bool {
+	return floor > g.proposedFloor && floor > g.store.ReadingsFloor()
+}
+
+// filterBatchID reports whether it has dealt with p, because its ID is known or needs a disk lookup.
+func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
+	if p.isPartialOnDisk {
+		h.lookUpOmittedRows(g, *p, key)
+		return true
+	}
+	// A command with omissions needs those of the applied batch, which a waiter does not get.
+	isPending, hasOmissions := false, p.countOmissions() > 0
+	for i := range g.waiters {
+		if w := &g.waiters[i]; w.hasKey && w.key.ID == key.ID {
+			if w.key.Content == key.Content && !w.isPartial && !hasOmissions {
+				h.answerDuplicate(g, p, w.index)
+				return true
+			}
+			isPending = true
+		}
+	}
+	switch g.store.FindBatch(key, p.checkedThrough) {
+	case store.BatchApplied:
+		h.answerAppliedBatch(g, p, nil)
+	case store.BatchPartial:
+		h.lookUpOmittedRows(g, *p, key)
+	case store.BatchConflict:
+		h.answer(g, p, Conflict, nil)
+	case store.BatchNeedsDisk:
+		h.lookUpBatch(g, *p, key)
+	default:
+		if !isPending {
+			return false
+		}
+		// The other batch may still be truncated, so neither a conflict nor its omitted rows are final yet.
+		h.answer(g, p, frame.NotReady, nil)
+	}
+	return true
+}
+
+// lookUpBatch searches the segments in the background, and then filters p again.
+func (h *proposalHandler) lookUpBatch(g *group, p proposal, key row.BatchKey) {
+	var state store.BatchState
+	h.runLookup(g, &p, func() (err error) {
+		state, p.checkedThrough, err = g.store.FindBatchOnDisk(key)
+		return err
+	}, func() {
+		if state == store.BatchApplied {
+			h.answerAppliedBatch(g, &p, nil)
+			return
+		}
+		p.isPartialOnDisk = state == store.BatchPartial
+		h.handleProposal(&p)
+	})
+}
+
+// lookUpOmittedRows answers the retry of a batch that was applied without some rows.
+func (h *proposalHandler) lookUpOmittedRows(g *group, p proposal, key row.BatchKey) {
+	names := g.store.Catalog()
+	var ordinals, recordedOmissions []int
+	var isCanceled bool
+	h.runLookup(g, &p, func() error {
+		header, rows, err := row.ParseBatch(p.data[RequestIDBytes:])
+		if header.IsJoined { // After any refusal its sender sends the rows unjoined.
+			ordinals = []int{0}
+		} else if err == nil {
+			ordinals, err = g.store.FindOmittedRows(key, rows, names)
+		}
+		if err == nil && len(ordinals) == 0 {
+			isCanceled, err = g.store.IsBatchCanceled(key)
+		}
+		if omissions := row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints; err == nil && len(ordinals) == 0 && len(omissions) > 0 {
+			recordedOmissions, err = g.store.FindOmissions(key, omissions)
+		}
+		return err
+	}, func() {
+		if len(ordinals) == 0 && !isCanceled {
+			h.answerAppliedBatch(g, &p, recordedOmissions)
+			return
+		}
+		h.answer(g, &p, Omitted, frame.EncodeOrdinals(ordinals))
+	})
+}
+
+// runLookup calls search in the background, and then finish. It answers p instead if it cannot, or if search fails.
+func (h *proposalHandler) runLookup(g *group, p *proposal, search func() error, finish func()) {
+	if h.lookupCount >= maxLookups {
+		h.answer(g, p, Rejected, fmt.Appendf(nil, "%d batch ID lookups are waiting for the disk", maxLookups))
+		return
+	}
+	h.lookupCount++
+	h.counters.DiskLookups++
+	p.data = slices.Clone(p.data)
+	var err error
+	h.runGroupJob(g, func() { err = search() }, func() {
+		h.lookupCount--
+		if err != nil {
+			h.answer(g, p, frame.NotReady, []byte(err.Error()))
+			return
+		}
+		finish()
+	})
+}
+
+func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchHeader) {
+	if err := g.store.CheckDeletion(p.data[RequestIDBytes:], g.proposedFloor); err != nil {
+		h.answer(g, p, Invalid, []byte(err.Error()))
+		return
+	}
+	if reason := h.checkOverload(g, p); reason != "" {
+		h.answer(g, p, Rejected, fmt.Appendf(nil, "node %d: %s", h.options.Node, reason))
+		return
+	}
+	// A flush soon frees memory. The sender keeps trying, so its admission window fills and it takes no more
+	// work; a refusal would waste the request's other parts. Backfill waits first.
+	m := h.maintenance
+	if m.isMemoryFull && g.shard != topology.MetadataShard || p.IsBackfill && m.isFlushBehind {
+		h.answer(g, p, frame.NotReady, fmt.Appendf(nil, "node %d: memtables are waiting to be written to disk", h.options.Node))
+		return
+	}
+	h.counters.Proposals++
+	h.recordEntrySize(len(p.data))
+	h.unsentBytes += len(p.data)
+	h.unsyncedBytes += len(p.data)
+	g.proposedFloor = max(g.proposedFloor, store.ParseReadingsFloor(p.data[RequestIDBytes:]))
+	epoch, _ := store.ParseEpoch(p.data[RequestIDBytes:])
+	g.proposedDirectoryEpoch = max(g.proposedDirectoryEpoch, sharding.DirectoryEpochOf(epoch))
+	index := g.core.Propose(consensus.EntryCommand, p.data)
+	h.seriesMemory.reservedBytes += p.reservedBytes
+	g.reservedSeriesCount += p.reservedSeriesCount
+	g.waiters = append(g.waiters, waiter{
+		origin: p.origin, attempt: p.Attempt, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true, reservedBytes: p.reservedBytes,
+		reservedSeriesCount: p.reservedSeriesCount,
+		isPartial:           header.HasID && p.countOmissions() > 0,
+	})
+	h.queueAdvance(g)
+}
+
+// checkOverload returns why g does not take p now, or "".
+func (h *proposalHandler) checkOverload(g *group, p *proposal) string {
+	switch {
+	case h.persistence.failure != nil:
+		return "the write-ahead log cannot be written: " + h.persistence.failure.Error()
+	case h.maintenance.hasFlushFailed && h.maintenance.isFlushBehind:
+		return "segments cannot be written; the disk may be full"
+	case h.persistence.syncAge() > stallTicks:
+		return "the disk is stalled"
+	case len(g.waiters) > 0 && h.now-g.waiters[0].tick > stallTicks:
+		return "a majority of the replicas is not persisting writes; their disks may be full or stalled"
+	case len(g.waiters) >= maxWaiters || g.core.BytesAfter(g.core.Applied()) > h.maintenance.maxUncommittedBytes:
+		return "too many writes are waiting for a majority"
+	case row.IsBatch(p.data[RequestIDBytes:]) && g.isAtDiskReserve():
+		return diskReserveRefusal
+	}
+	return ""
+}
+
+// answerWaiters confirms the attempts that waited for the entry just applied.
+func (h *proposalHandler) answerWaiters(g *group, resolution []byte) {
+	count := 0
+	for ; count < len(g.waiters) && g.waiters[count].index <= g.core.Applied(); count++ {
+		w := &g.waiters[count]
+		var detail []byte
+		if w.isOriginal && w.index == g.core.Applied() {
+			detail = resolution
+		}
+		h.answerWaiter(g, w, Committed, detail)
+	}
+	if count == len(g.waiters) {
+		g.waiters = g.waiters[:0]
+	} else {
+		g.waiters = g.waiters[count:]
+	}
+}
+
+func (h *proposalHandler) failWaiters(g *group) {
+	for i := range g.waiters {
+		h.answerWaiter(g, &g.waiters[i], Unknown, nil)
+	}
+	g.waiters = nil
+	h.deletions.failDeletions(g)
+}

@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+)
+
+func TestOnlyRepetitiveFramesAreCompressed(t *testing.T) {
+	noise := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // It never fails.
+	repetitive := bytes.Repeat(noise[:1000], 1000)
+	var c compressor
+	if c.compressFrame(noise) != nil || c.compressFrame(repetitive[:minCompressedBytes-1]) != nil {
+		t.Error("a random or small frame is compressed")
+	}
+	compressed := *c.compressFrame(repetitive)
+	for range 1000 {
+		c.compressFrame(noise)
+	}
+	for range maxSkippedFrames {
+		c.compressFrame(repetitive)
+	}
+	if c.compressFrame(repetitive) == nil {
+		t.Errorf("compression has not resumed after %d repetitive frames", maxSkippedFrames)
+	}
+	if len(compressed) > len(repetitive)/10 {
+		t.Errorf("%d repetitive bytes are compressed to %d, expected at most a tenth", len(repetitive), len(compressed))
+	}
+	encode := func(payload []byte) []byte {
+		return append(appendFlaggedHeader(nil, 1, payload, compressedFlag), payload...)
+	}
+	reader := frameReader{source: bytes.NewReader(slices.Concat(encode(compressed), appendFrame(nil, 1, noise), encode(compressed))), allowsCompression: true}
+	for index, expected := range [][]byte{repetitive, noise, repetitive} {
+		_, actual, err := reader.readFrame()
+		if err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("frame %d has %d bytes and error %v, expected the %d that were sent", index, len(actual), err, len(expected))
+		}
+	}
+	for name, payload := range map[string][]byte{"truncated": compressed[:len(compressed)/2], "too large": binary.AppendUvarint(nil, maxCompressedBytes+1)} {
+		reader := frameReader{source: bytes.NewReader(encode(payload)), allowsCompression: true}
+		if _, _, err := reader.readFrame(); !errors.Is(err, ErrCorruption) {
+			t.Errorf("%s block: error = %v, expected ErrCorruption", name, err)
+		}
+	}
+}
+
+// TestCompressionFollowsTheClusterFormat sends more than the queue of a connection that is still being dialed holds uncompressed.
+func TestCompressionFollowsTheClusterFormat(t *testing.T) {
+	for version, expected := range map[topology.FormatVersion]bool{topology.Format2: false, topology.Format3: true} {
+		first, second := startPair(t, Config{MaxQueueBytes: 1 << 20})
+		first.RaiseFormat(version)
+		second.RaiseFormat(version)
+		remote := first.findPeer(2)
+		remote.mutex.Lock()
+		remote.sender = newConnection(remote, *first.identity.Load())
+		remote.mutex.Unlock()
+		first.Send(2, buildFrame(0, 1<<20))
+		if actual := first.Send(2, buildFrame(1, 1<<20)); actual != expected {
+			t.Errorf("format %d: the second frame fits = %v, expected %v", version, actual, expected)
+		}
+		second.Send(1, buildFrame(0, 1<<20))
+		requireAllDelivered(t, first, 1)
+	}
+}

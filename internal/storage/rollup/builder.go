@@ -1,0 +1,119 @@
+package rollup
+
+import (
+	"math"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+)
+
+const (
+	// headNanoseconds is the start of a bucket whose readings get a record of their own. PromQL's ranges are
+	// left-open and in milliseconds, so they belong to the previous window.
+	headNanoseconds = int64(time.Millisecond)
+	// MaxFinestGap is the longest gap within a record of the finest level. A longer one starts a new record, so
+	// that time-weighted functions with at least this max_gap never need readings.
+	MaxFinestGap = int64(time.Minute)
+
+	finestWidth = int64(10 * time.Minute)
+)
+
+// Builder turns the ascending readings and finer records of one series into the records of one level.
+type Builder struct {
+	Records []Record
+
+	width, maxGap int64
+	hasDirections bool
+	limit         int64 // The last timestamp that the last of Records can take.
+	floats        []float64
+	sums          recordSums // Of the last of Records.
+}
+
+// Reset starts a series with buckets of the given width, and keeps the buffers.
+func (b *Builder) Reset(width int64, hasDirections bool) {
+	b.Records = b.Records[:0]
+	b.width = width
+	b.hasDirections = hasDirections
+	b.maxGap = math.MaxInt64
+	if width == finestWidth {
+		b.maxGap = MaxFinestGap
+	}
+}
+
+// findLimit returns the last timestamp of a record that has a reading at timestamp.
+func (b *Builder) findLimit(timestamp int64) int64 {
+	bucket := LocateBucket(timestamp, b.width)
+	if timestamp-bucket.Min < headNanoseconds {
+		return bucket.Min + headNanoseconds - 1
+	}
+	return bucket.Max
+}
+
+// AddRecord adds a record that lies within one bucket. It ignores a marker.
+func (b *Builder) AddRecord(record *Record) {
+	if record.Count == 0 {
+		return
+	}
+	if last := len(b.Records) - 1; last >= 0 && record.LastTimestamp <= b.limit &&
+		record.FirstTimestamp-b.Records[last].LastTimestamp <= b.maxGap {
+		b.Records[last].extend(record)
+		return
+	}
+	b.Records = append(b.Records, *record)
+	b.sums.reset()
+	b.limit = b.findLimit(record.LastTimestamp)
+}
+
+// AddReadings adds the numeric readings at the indexes [start, end).
+func (b *Builder) AddReadings(timestamps []int64, values *codec.Column, start, end int) {
+	run := codec.Column{Kinds: values.Kinds[start:end], Bits: values.Bits[start:end]}
+	timestamps = timestamps[start:end]
+	b.floats = run.AppendFloats(b.floats[:0])
+	for index := 0; index < len(timestamps); {
+		if !IsNumeric(run.Kinds[index], run.Bits[index]) {
+			index++
+			continue
+		}
+		record := Record{HasIntegrals: true, HasDirections: b.hasDirections}
+		count := b.integrateRun(&record, timestamps[index:], b.floats[index:])
+		if count == 1 {
+			record.SetReading(timestamps[index], Number{run.Kinds[index], run.Bits[index]})
+		} else {
+			record.AddColumn(timestamps, &run, index, index+count)
+		}
+		if !IsFinite(record.HeldIntegral+record.LinearIntegral) && record.hasExtremeReadings() {
+			scaled := make([]float64, count)
+			for offset := range scaled {
+				scaled[offset] = b.floats[index+offset] * OverflowScale
+			}
+			b.integrateRun(&record, timestamps[index:index+count], scaled)
+			record.IsIntegralScaled = true
+		}
+		if b.hasDirections {
+			record.SineSum, record.CosineSum = sumDirections(b.floats[index : index+count])
+		}
+		b.AddRecord(&record)
+		b.sums.addReadings(timestamps[index:index+count], run.Kinds[index:index+count], run.Bits[index:index+count])
+		b.sums.correctRecord(&b.Records[len(b.Records)-1])
+		index += count
+	}
+}
+
+// integrateRun sets the gap and the integrals of the leading readings that fit into one record, and returns
+// their number. A NaN ends the run, because it may stand for a value that is not numeric.
+func (b *Builder) integrateRun(record *Record, timestamps []int64, floats []float64) (count int) {
+	var sums intervalSums
+	count = sumIntervals(&sums, timestamps, floats[:len(timestamps)], b.findLimit(timestamps[0]), b.maxGap)
+	record.LongestGap = sums.longestGap
+	record.HeldIntegral = sums.leading / 1e9
+	record.LinearIntegral = (sums.leading + sums.trailing) / 2e9
+	return count
+}
+
+// TakeComplete removes and returns the records that later input cannot extend. They are valid until the next call.
+func (b *Builder) TakeComplete(dst []Record) []Record {
+	last := max(len(b.Records)-1, 0)
+	dst = append(dst[:0], b.Records[:last]...)
+	b.Records = b.Records[:copy(b.Records, b.Records[last:])]
+	return dst
+}

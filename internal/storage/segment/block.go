@@ -1,0 +1,207 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
+)
+
+// MaxBlockRows is the greatest number of timestamps in a block.
+const MaxBlockRows = codec.MaxBlockValues
+
+// AllPositions holds each index at that index. It must not be modified.
+var AllPositions = func() (positions [MaxBlockRows]uint16) {
+	for i := range positions {
+		positions[i] = uint16(i)
+	}
+	return positions
+}()
+
+// Block holds decoded readings of one source. Its fields share one list of timestamps.
+type Block struct {
+	Timestamps []int64  // Strictly ascending.
+	Columns    []Column // Strictly ascending by Field. Those past the length keep their buffers for reuse.
+
+	positions []uint16 // Holds each Column.sharedSparse.
+}
+
+// Column holds one field's values in a block.
+type Column struct {
+	Field  row.FieldIndex
+	Values codec.Column
+	// Sparse holds the ascending index into Block.Timestamps of each value. It is empty if the values
+	// belong to the first Values.Len() timestamps.
+	Sparse []uint16
+
+	// Only Reader.OpenBlock sets these. Encoded stands for Values, which are then empty, and sharedSparse for Sparse.
+	Encoded      EncodedValues
+	sharedSparse []uint16
+}
+
+// EncodedValues are the numbers of a column that are not decoded yet.
+type EncodedValues struct {
+	data  []byte
+	Count int
+}
+
+// Len returns the number of values, whether they are decoded or not.
+func (c *Column) Len() int { return c.Values.Len() + c.Encoded.Count }
+
+// Positions returns the index into Block.Timestamps of each value. The result must not be modified.
+func (c *Column) Positions() []uint16 {
+	if len(c.Sparse) > 0 {
+		return c.Sparse
+	}
+	if len(c.sharedSparse) > 0 {
+		return c.sharedSparse
+	}
+	return AllPositions[:c.Len()]
+}
+
+// Prefetch starts to load the first encoded values and positions of a column of Reader.OpenBlock into the processor's cache.
+func (c *Column) Prefetch() {
+	const maxBytes = 512
+	prefetch.Slice(c.Encoded.data[:min(len(c.Encoded.data), maxBytes)])
+	prefetch.Bytes(unsafe.Pointer(unsafe.SliceData(c.sharedSparse)), min(2*len(c.sharedSparse), maxBytes))
+}
+
+// MakeSparse fills Sparse, so that the caller can extend or modify it.
+func (c *Column) MakeSparse() {
+	if len(c.Sparse) == 0 {
+		c.Sparse = append(c.Sparse, AllPositions[:c.Values.Len()]...)
+	}
+}
+
+// SelectTimestamps returns the timestamp of each value, given those of the block. The result is a prefix
+// of blockTimestamps or is stored in *buffer.
+func (c *Column) SelectTimestamps(blockTimestamps []int64, buffer *[]int64) []int64 {
+	if len(c.Sparse) == 0 || len(c.Sparse) == len(blockTimestamps) {
+		return blockTimestamps[:c.Values.Len()]
+	}
+	selected := slices.Grow((*buffer)[:0], len(c.Sparse))[:len(c.Sparse)]
+	for i, position := range c.Sparse {
+		selected[i] = blockTimestamps[position]
+	}
+	*buffer = selected
+	return selected
+}
+
+// RemoveRows removes the values at the positions [start, end), and reports whether there were any.
+func (c *Column) RemoveRows(start, end int) bool {
+	first, _ := slices.BinarySearch(c.Positions(), uint16(start))
+	last, _ := slices.BinarySearch(c.Positions(), uint16(end))
+	if first >= last {
+		return false
+	}
+	c.MakeSparse()
+	c.Sparse = slices.Delete(c.Sparse, first, last)
+	c.Values.Kinds = slices.Delete(c.Values.Kinds, first, last)
+	c.Values.Bits = slices.Delete(c.Values.Bits, first, last)
+	return true
+}
+
+// FindRows returns the indexes [start, end) of the ascending timestamps that lie in times.
+func FindRows(timestamps []int64, times row.TimeRange) (start, end int) {
+	if len(timestamps) > 0 && timestamps[0] < times.Min {
+		start, _ = slices.BinarySearch(timestamps, times.Min)
+	}
+	end = len(timestamps)
+	if end > 0 && timestamps[end-1] > times.Max {
+		end = start + sort.Search(end-start, func(i int) bool { return timestamps[start+i] > times.Max })
+	}
+	return start, end
+}
+
+// maxKeptTextBytes bounds a column's text buffer between blocks. Otherwise each column would keep the longest text that it has had.
+const maxKeptTextBytes = 4 << 10
+
+// Reset empties the block and keeps its buffers, except long text.
+func (b *Block) Reset() {
+	for i := range b.Columns {
+		if values := &b.Columns[i].Values; cap(values.Text) > maxKeptTextBytes {
+			values.Text = nil
+		}
+	}
+	b.Timestamps, b.Columns = b.Timestamps[:0], b.Columns[:0]
+}
+
+// AddColumn appends an empty column. The result is valid until the next call.
+func (b *Block) AddColumn(field row.FieldIndex) *Column {
+	b.Columns = slices.Grow(b.Columns, 1)[:len(b.Columns)+1]
+	column := &b.Columns[len(b.Columns)-1]
+	column.Field = field
+	column.Sparse = column.Sparse[:0]
+	column.Values.Reset()
+	column.Encoded = EncodedValues{}
+	column.sharedSparse = nil
+	return column
+}
+
+// FindColumn returns the column of field, or nil.
+func (b *Block) FindColumn(field row.FieldIndex) *Column {
+	index := sort.Search(len(b.Columns), func(i int) bool { return b.Columns[i].Field >= field })
+	if index == len(b.Columns) || b.Columns[index].Field != field {
+		return nil
+	}
+	return &b.Columns[index]
+}
+
+// SortColumns establishes the order of Columns.
+func (b *Block) SortColumns() {
+	for i := 1; i < len(b.Columns); i++ {
+		if b.Columns[i-1].Field > b.Columns[i].Field {
+			slices.SortFunc(b.Columns, func(left, right Column) int { return cmp.Compare(left.Field, right.Field) })
+			return
+		}
+	}
+}
+
+// RemoveEmpty removes the columns and the timestamps that have no value.
+func (b *Block) RemoveEmpty() {
+	var used [MaxBlockRows]bool
+	columnCount := 0
+	for i := range b.Columns {
+		for _, position := range b.Columns[i].Positions() {
+			used[position] = true
+		}
+		if b.Columns[i].Values.Len() > 0 {
+			b.Columns[columnCount], b.Columns[i] = b.Columns[i], b.Columns[columnCount]
+			columnCount++
+		}
+	}
+	var newPositions [MaxBlockRows]uint16
+	kept := b.Timestamps[:0]
+	for position, timestamp := range b.Timestamps {
+		if used[position] {
+			newPositions[position], kept = uint16(len(kept)), append(kept, timestamp)
+		}
+	}
+	b.Timestamps = kept
+	b.Columns = b.Columns[:columnCount]
+	for i := range b.Columns {
+		for j, position := range b.Columns[i].Sparse {
+			b.Columns[i].Sparse[j] = newPositions[position]
+		}
+	}
+}
+
+// CountValues returns the number of readings in the block.
+func (b *Block) CountValues() (count int) {
+	for i := range b.Columns {
+		count += b.Columns[i].Values.Len()
+	}
+	return count
+}
+
+// SumCapacity returns the bytes of memory that the block's buffers hold.
+func (b *Block) SumCapacity() (total int) {
+	for _, column := range b.Columns[:cap(b.Columns)] {
+		total += cap(column.Values.Kinds) + 8*cap(column.Values.Bits) + cap(column.Values.Text) + 2*cap(column.Sparse)
+	}
+	return total + 8*cap(b.Timestamps) + 2*cap(b.positions)
+}

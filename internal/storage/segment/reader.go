@@ -1,0 +1,321 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
+)
+
+const (
+	// A merge reads ahead in up to 32 files, and all of that should stay in the processor's cache.
+	scanReadaheadBytes = 32 << 10
+	// maxBlockValues bounds the memory of a decoded block. It admits a row with every possible field.
+	maxBlockValues = 1 << 24
+)
+
+// Decoder holds the scratch memory of decoding. Readers on one goroutine may share it.
+type Decoder struct {
+	presence  decodedPresence
+	values    codec.Decoder
+	columnSet ColumnSet
+	series    []byte
+}
+
+// Access is the pattern in which a Reader is used.
+type Access uint8
+
+const (
+	// RandomAccess reads as little as possible, and caches index pages.
+	RandomAccess Access = iota
+	// SequentialAccess reads ahead, and bypasses the cache.
+	SequentialAccess
+	// RollupAccess caches only the source directory, and reads ahead while its reads are close together.
+	RollupAccess
+)
+
+// Reader decodes the parts of one file on one goroutine. Malformed data marks the file as damaged.
+type Reader struct {
+	file    *File
+	decoder *Decoder
+
+	tables, chunks, indexes, data readBuffer
+	shared                        readBuffer // Of timestamps that belong to an earlier block.
+
+	// The shared timestamps that were decoded last, with SequentialAccess.
+	sharedExtent     Extent
+	sharedTimestamps []int64
+
+	sources     []SourceEntry // The directory chunk that was read last.
+	sourceChunk int           // Its index.
+	batches     []Batch
+}
+
+// Reset directs the reader to file and keeps its buffers. A nil file only drops the reference.
+func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
+	r.file = file
+	r.decoder = decoder
+	r.sources = r.sources[:0]
+	r.sharedTimestamps = r.sharedTimestamps[:0]
+	random := access != SequentialAccess
+	for _, index := range [...]*readBuffer{&r.tables, &r.chunks, &r.indexes, &r.shared} {
+		*index = readBuffer{useCache: random, payload: index.payload[:0]}
+	}
+	r.data = (readBuffer{payload: r.data.payload[:0]})
+	if !random {
+		r.data.readaheadBytes = scanReadaheadBytes
+	}
+	if access == RollupAccess {
+		r.indexes.useCache = false
+		r.indexes.adaptsReadahead = true
+		r.data.adaptsReadahead = true
+	}
+}
+
+// File returns the file of the last Reset.
+func (r *Reader) File() *File { return r.file }
+
+func (r *Reader) checkDecoding(err error) error {
+	if err != nil {
+		return r.file.ReportCorruption(err)
+	}
+	return nil
+}
+
+// ReadTimestamps stores the timestamps of a block in dst's memory, and returns them.
+func (r *Reader) ReadTimestamps(dst []int64, block *ColumnSet) ([]int64, error) {
+	if block.isShared && block.timestamps == r.sharedExtent && block.rowCount == len(r.sharedTimestamps) {
+		return append(dst[:0], r.sharedTimestamps...), nil
+	}
+	encoded, err := r.readTimestampBytes(block)
+	if err != nil {
+		return dst[:0], err
+	}
+	dst, err = r.decodeTimestamps(dst, encoded, block.rowCount)
+	if block.isShared && !r.shared.useCache {
+		r.sharedExtent, r.sharedTimestamps = block.timestamps, append(r.sharedTimestamps[:0], dst...)
+	}
+	return dst, err
+}
+
+func (r *Reader) readTimestampBytes(block *ColumnSet) ([]byte, error) {
+	if block.isShared && !r.data.contains(block.timestamps) {
+		return r.shared.read(r.file, block.timestamps)
+	}
+	return r.data.read(r.file, block.timestamps)
+}
+
+func (r *Reader) decodeTimestamps(dst []int64, encoded []byte, rowCount int) (_ []int64, err error) {
+	if rowCount == 0 {
+		return dst[:0], r.file.ReportCorruption(errors.New("block has no rows"))
+	}
+	dst, err = r.decoder.values.DecodeTimestamps(dst[:0], encoded, rowCount)
+	if err != nil {
+		return dst[:0], r.file.ReportCorruption(err)
+	}
+	previous := dst[0]
+	for _, timestamp := range dst[1:] {
+		if timestamp <= previous {
+			return dst[:0], r.file.ReportCorruption(fmt.Errorf("timestamp %d follows %d in a block", timestamp, previous))
+		}
+		previous = timestamp
+	}
+	return dst, nil
+}
+
+// ReadColumn replaces the contents of dst with the column of a block that has the given index.
+func (r *Reader) ReadColumn(dst *Column, block *ColumnSet, index int) error {
+	encoded, err := r.readColumnBytes(block, index)
+	if err != nil {
+		return err
+	}
+	return r.decodeColumn(dst, encoded, block.entries[index], block.rowCount)
+}
+
+func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, rowCount int) error {
+	dst.Field = entry.field
+	dst.Sparse = dst.Sparse[:0]
+	dst.Values.Reset()
+	values := EncodedValues{data: encoded, Count: rowCount}
+	if entry.sparse {
+		last := &r.decoder.presence
+		if !last.isPrefixOf(encoded, rowCount) {
+			positions, consumed, err := r.decodePresence(last.positions[:0], encoded, rowCount)
+			*last = decodedPresence{encoded: append(last.encoded[:0], encoded[:consumed]...), rowCount: rowCount, positions: positions}
+			if err != nil {
+				return err
+			}
+		}
+		dst.Sparse = append(dst.Sparse, last.positions...)
+		values = last.skip(encoded)
+	}
+	return r.DecodeValues(&dst.Values, values)
+}
+
+// DecodeValues appends the values of a column of this reader's file to dst.
+func (r *Reader) DecodeValues(dst *codec.Column, values EncodedValues) error {
+	return r.checkDecoding(r.decoder.values.DecodeValues(dst, values.data, values.Count))
+}
+
+// decodedPresence is the presence set that was decoded last. Fields that are sampled together have the same.
+type decodedPresence struct {
+	encoded   []byte
+	rowCount  int
+	positions []uint16
+}
+
+func (p *decodedPresence) isPrefixOf(column []byte, rowCount int) bool {
+	return rowCount == p.rowCount && len(p.encoded) > 0 && bytes.HasPrefix(column, p.encoded)
+}
+
+// skip returns the values of a column that starts with the set.
+func (p *decodedPresence) skip(column []byte) EncodedValues {
+	return EncodedValues{data: column[len(p.encoded):], Count: len(p.positions)}
+}
+
+// decodePresence appends the non-empty presence set at the start of column to dst, and returns the length of its encoding.
+func (r *Reader) decodePresence(dst []uint16, column []byte, rowCount int) (_ []uint16, consumed int, err error) {
+	positions, consumed, err := r.decoder.values.DecodePresence(dst, column, rowCount)
+	if err == nil && len(positions) == len(dst) {
+		return dst, 0, r.file.ReportCorruption(errors.New("column has no values"))
+	}
+	return positions, consumed, r.checkDecoding(err)
+}
+
+// ReadSeries decodes one field of the block at extent into column, and stores the block's timestamps in dst's
+// memory. It returns no timestamps if the block lacks the field. It caches the encoded timestamps and column,
+// so that a repeated query of one field across many sources does not make a system call for each.
+func (r *Reader) ReadSeries(dst []int64, column *Column, extent Extent, field row.FieldIndex) (_ []int64, err error) {
+	key := cacheKey{r.file.id, extent.Offset, uint64(field)}
+	encoded, found := r.file.cache.find(key)
+	if !found {
+		encoded, err = r.extractSeries(extent, field)
+		if err != nil {
+			return dst[:0], err
+		}
+		r.file.cache.insert(key, encoded)
+	}
+	if len(encoded) == 0 {
+		return dst[:0], nil
+	}
+	parser := NewParser(encoded)
+	rowCount, entry := int(parser.Uvarint()), columnEntry{field: field, sparse: parser.Uvarint() != 0}
+	dst, err = r.decodeTimestamps(dst, parser.Bytes(), rowCount)
+	if err != nil {
+		return dst, err
+	}
+	return dst, r.decodeColumn(column, encoded[parser.offset:], entry, rowCount)
+}
+
+// extractSeries returns the row count, the sparse flag, the timestamps and the column, or nothing.
+func (r *Reader) extractSeries(extent Extent, field row.FieldIndex) ([]byte, error) {
+	block := &r.decoder.columnSet
+	if err := r.ReadColumnSet(block, extent, field); err != nil {
+		return nil, err
+	}
+	index, found := block.FindField(field)
+	if !found {
+		return nil, nil
+	}
+	timestamps, err := r.readTimestampBytes(block)
+	if err != nil {
+		return nil, err
+	}
+	series := binary.AppendUvarint(r.decoder.series[:0], uint64(block.rowCount))
+	series = AppendBytes(binary.AppendUvarint(series, toFlag(block.entries[index].sparse)), timestamps)
+	values, err := r.data.read(r.file, block.locateColumn(index))
+	series = append(series, values...)
+	r.decoder.series = series
+	return series, err
+}
+
+// ReadBlock replaces the contents of dst with the whole block at extent.
+func (r *Reader) ReadBlock(dst *Block, extent Extent) error {
+	if err := r.OpenBlock(dst, extent); err != nil {
+		return err
+	}
+	for i := range dst.Columns {
+		column := &dst.Columns[i]
+		column.Sparse = append(column.Sparse, column.sharedSparse...)
+		column.sharedSparse = nil
+		if err := r.DecodeColumn(column); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DecodeColumn moves the encoded values of a column, if it has any, to its Values.
+func (r *Reader) DecodeColumn(column *Column) error {
+	encoded := column.Encoded
+	if encoded.Count == 0 {
+		return nil
+	}
+	column.Encoded = EncodedValues{}
+	return r.DecodeValues(&column.Values, encoded)
+}
+
+// OpenBlock is ReadBlock for a block that is not modified, and whose positions only Column.Positions reads. It leaves the
+// numbers in Column.Encoded, which is valid until the reader reads another block.
+func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
+	dst.Reset()
+	dst.positions = dst.positions[:0]
+	encoded, err := r.data.read(r.file, extent)
+	if err != nil {
+		return err
+	}
+	prefetch.Slice(encoded[:min(len(encoded), scanReadaheadBytes)])
+	// These reads are served from the buffer that holds encoded, or from another.
+	block := &r.decoder.columnSet
+	if err = r.ReadColumnSet(block, extent, math.MaxUint32); err != nil {
+		return err
+	}
+	dst.Timestamps, err = r.ReadTimestamps(dst.Timestamps, block)
+	if err != nil {
+		return err
+	}
+	valueCount := 0
+	var last decodedPresence
+	for index, entry := range block.entries {
+		location := block.locateColumn(index)
+		column := dst.AddColumn(entry.field)
+		column.Encoded = EncodedValues{data: encoded[location.Offset-extent.Offset:][:location.Length], Count: block.rowCount}
+		if entry.sparse {
+			if err := r.openPresence(dst, column, &last); err != nil {
+				return err
+			}
+		}
+		valueCount += column.Encoded.Count
+		if valueCount > maxBlockValues {
+			return r.file.ReportCorruption(fmt.Errorf("block has more than %d values", maxBlockValues))
+		}
+		if codec.HasOnlyNumbers(column.Encoded.data) {
+			continue
+		}
+		if err := r.DecodeColumn(column); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openPresence moves the presence set out of the encoded bytes of a column of block. last is that of the previous one.
+func (r *Reader) openPresence(block *Block, column *Column, last *decodedPresence) error {
+	encoded := column.Encoded.data
+	if rowCount := len(block.Timestamps); !last.isPrefixOf(encoded, rowCount) {
+		positions, consumed, err := r.decodePresence(block.positions, encoded, rowCount)
+		if err != nil {
+			return err
+		}
+		*last = decodedPresence{encoded: encoded[:consumed], rowCount: rowCount, positions: positions[len(block.positions):]}
+		block.positions = positions
+	}
+	column.sharedSparse = last.positions
+	column.Encoded = last.skip(encoded)
+	return nil
+}

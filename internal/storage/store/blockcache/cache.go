@@ -1,0 +1,120 @@
+// Package blockcache reads one series at a time from the blocks of segments, and keeps what the next fields of
+// the same source need of those blocks.
+package blockcache
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+const (
+	// maxCachedHeaderBytes bounds the decoded block headers that the fields of one source share.
+	maxCachedHeaderBytes = 32 << 20
+	// maxIdleHeaderBytes bounds those that a recycled reader keeps.
+	maxIdleHeaderBytes = 8 << 20
+	// maxPrefetchBytes bounds one read of several columns. maxPrefetchWaste bounds its size over that of the selected ones.
+	maxPrefetchBytes = 256 << 10
+	maxPrefetchWaste = 4
+)
+
+// blockHeader is the decoded header of a block, and what later fields will need of it.
+type blockHeader struct {
+	columns    segment.ColumnSet
+	timestamps []int64 // Empty until needed.
+
+	// The slow fields of a fast source take less memory decoded than the block's timestamps do. slowEnds[i]
+	// is the end of the readings of the selected field with the index firstSlowField+i.
+	firstSlowField int
+	slowEnds       []int
+	slowTimestamps []int64
+	slowValues     codec.Column
+}
+
+func (h *blockHeader) sumCapacity() int {
+	return h.columns.SumCapacity() + 8*(cap(h.timestamps)+cap(h.slowEnds)) + 17*cap(h.slowTimestamps) + cap(h.slowValues.Text)
+}
+
+type headerKey struct {
+	reader *segment.Reader
+	offset int64
+}
+
+// Cache shares headers between the fields of one source, which are read one after the other. Between two
+// calls of Reset, each segment.Reader must stay on one file.
+type Cache struct {
+	enabled   bool
+	fields    []row.FieldIndex // The selected ones, ascending.
+	sizeBytes int              // Of the headers in use.
+	byKey     map[headerKey]*blockHeader
+	storage   []*blockHeader // The first len(byKey) are in use.
+}
+
+// Reset starts a source, of which the given fields are read.
+func (c *Cache) Reset(fields []row.FieldIndex) {
+	c.fields = append(c.fields[:0], fields...)
+	slices.Sort(c.fields)
+	c.enabled = len(fields) > 1
+	c.sizeBytes = 0
+	if c.byKey == nil {
+		c.byKey = map[headerKey]*blockHeader{}
+	}
+	clear(c.byKey)
+}
+
+// Fields returns the fields of the last Reset in ascending order. They must not be modified.
+func (c *Cache) Fields() []row.FieldIndex { return c.fields }
+
+// Trim bounds the memory of an idle cache.
+func (c *Cache) Trim() {
+	clear(c.byKey)
+	sizeBytes := 0
+	for index, header := range c.storage {
+		sizeBytes += header.sumCapacity()
+		if sizeBytes > maxIdleHeaderBytes {
+			c.storage = slices.Delete(c.storage, index, len(c.storage))
+			return
+		}
+	}
+}
+
+// SumCapacity returns the bytes of memory that its buffers hold.
+func (c *Cache) SumCapacity() (sizeBytes int) {
+	for _, header := range c.storage {
+		sizeBytes += header.sumCapacity()
+	}
+	return sizeBytes
+}
+
+// load returns the header at extent. It decodes into fallback if the cache is disabled or full. Otherwise it
+// fetches the selected columns from field on with one read, if they are most of those bytes.
+func (c *Cache) load(reader *segment.Reader, extent segment.Extent, field row.FieldIndex, fallback *blockHeader) (*blockHeader, error) {
+	header := fallback
+	key := headerKey{reader, extent.Offset}
+	if c.enabled {
+		if cached := c.byKey[key]; cached != nil {
+			return cached, nil
+		}
+		if c.sizeBytes < maxCachedHeaderBytes {
+			if len(c.storage) == len(c.byKey) {
+				c.storage = append(c.storage, new(blockHeader))
+			}
+			header = c.storage[len(c.byKey)]
+		}
+	}
+	header.timestamps = header.timestamps[:0]
+	header.slowEnds = header.slowEnds[:0]
+	if err := reader.ReadColumnSet(&header.columns, extent, c.fields[len(c.fields)-1]); err != nil || header == fallback {
+		return header, err
+	}
+	first, _ := slices.BinarySearch(c.fields, field)
+	if span, selectedBytes := header.columns.LocateFields(c.fields[first:]); span.Length <= min(maxPrefetchBytes, maxPrefetchWaste*selectedBytes) {
+		if err := reader.Prefetch(&header.columns, span); err != nil {
+			return nil, err
+		}
+	}
+	c.byKey[key], c.sizeBytes = header, c.sizeBytes+header.columns.EstimateDecodedBytes()
+	return header, nil
+}

@@ -1,0 +1,155 @@
+package blockcache
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+const (
+	// maxCachedBlockBytes limits the blocks whose columns the node caches. Only a source's sole block qualifies, as in
+	// recent segments, so that a scan of history does not evict them.
+	maxCachedBlockBytes = 256 << 10
+	// A block has slow fields if it has this many rows per byte of the selected columns that are left.
+	minRowsPerSlowByte = 2
+)
+
+// Series holds the readings of one field in one block at a time.
+type Series struct {
+	// The caller sets these.
+	Field   row.FieldIndex
+	Times   row.TimeRange // A block without a row in it may give no readings.
+	Deleted []row.TimeRange
+
+	// The readings that are not deleted. They are valid until the next block or Cache.Reset.
+	Timestamps []int64
+	Values     *codec.Column
+
+	header          blockHeader
+	column          segment.Column
+	slowValues      codec.Column // Aliases memory of a blockHeader.
+	timestampBuffer []int64
+}
+
+// SumCapacity returns the bytes of memory that its buffers hold.
+func (s *Series) SumCapacity() int {
+	return s.header.sumCapacity() + 9*cap(s.column.Values.Bits) + cap(s.column.Values.Text)
+}
+
+// SetColumn takes the readings of column, given its block's timestamps. It removes the deleted ones from column.
+func (s *Series) SetColumn(column *segment.Column, timestamps []int64) {
+	for _, deleted := range s.Deleted { // Repeating this on a memtable's block changes nothing.
+		column.RemoveRows(segment.FindRows(timestamps, deleted))
+	}
+	s.Timestamps = column.SelectTimestamps(timestamps, &s.timestampBuffer)
+	s.Values = &column.Values
+}
+
+// ReadBlock takes the readings of blocks[index], where blocks are all that the source has in the reader's file. There may be none.
+func (s *Series) ReadBlock(cache *Cache, reader *segment.Reader, blocks []segment.BlockEntry, index int) (err error) {
+	s.Timestamps = nil
+	if cache.enabled || len(blocks) > 1 || blocks[index].Length > maxCachedBlockBytes {
+		return s.readColumn(cache, reader, blocks[index].Extent)
+	}
+	s.header.timestamps, err = reader.ReadSeries(s.header.timestamps, &s.column, blocks[index].Extent, s.Field)
+	if len(s.header.timestamps) > 0 && err == nil {
+		s.SetColumn(&s.column, s.header.timestamps)
+	}
+	return err
+}
+
+// readColumn makes the field's readings in a block the current ones. There may be none.
+func (s *Series) readColumn(cache *Cache, reader *segment.Reader, extent segment.Extent) error {
+	header, err := cache.load(reader, extent, s.Field, &s.header)
+	if err != nil {
+		return err
+	}
+	index, found := header.columns.FindField(s.Field)
+	if !found {
+		return nil
+	}
+	if header != &s.header && len(s.Deleted) == 0 {
+		if isServed, err := s.readSlowField(cache, reader, header); isServed || err != nil {
+			return err
+		}
+	}
+	if len(header.timestamps) == 0 {
+		header.timestamps, err = reader.ReadTimestamps(header.timestamps, &header.columns)
+		if err != nil {
+			return err
+		}
+		if header != &s.header {
+			cache.sizeBytes += 8 * len(header.timestamps)
+		}
+	}
+	if start, end := segment.FindRows(header.timestamps, s.Times); start == end {
+		return nil
+	}
+	err = reader.ReadColumn(&s.column, &header.columns, index)
+	if err == nil {
+		s.SetColumn(&s.column, header.timestamps)
+	}
+	return err
+}
+
+// readSlowField serves the field from the header's slow fields, which it decodes if that is worthwhile.
+func (s *Series) readSlowField(cache *Cache, reader *segment.Reader, header *blockHeader) (isServed bool, err error) {
+	fields := cache.fields
+	current, isSelected := slices.BinarySearch(fields, s.Field)
+	if !isSelected {
+		return false, nil
+	}
+	if len(header.slowEnds) == 0 {
+		if len(header.timestamps) > 0 {
+			return false, nil
+		}
+		if _, selectedBytes := header.columns.LocateFields(fields[current:]); minRowsPerSlowByte*selectedBytes > int64(header.columns.RowCount()) {
+			return false, nil
+		}
+		if isDecoded, err := s.decodeSlowFields(cache, reader, header, current); !isDecoded {
+			return false, err
+		}
+	}
+	current -= header.firstSlowField
+	if current < 0 {
+		return false, nil
+	}
+	start := 0
+	end := header.slowEnds[current]
+	if current > 0 {
+		start = header.slowEnds[current-1]
+	}
+	all := &header.slowValues
+	s.slowValues = codec.Column{Kinds: all.Kinds[start:end], Bits: all.Bits[start:end], Text: all.Text}
+	s.Timestamps = header.slowTimestamps[start:end]
+	s.Values = &s.slowValues
+	return true, nil
+}
+
+// decodeSlowFields decodes the selected fields from the index first on, unless they have values for over half of the rows.
+func (s *Series) decodeSlowFields(cache *Cache, reader *segment.Reader, header *blockHeader, first int) (isDecoded bool, err error) {
+	s.header.timestamps, err = reader.ReadTimestamps(s.header.timestamps, &header.columns)
+	if err != nil {
+		return false, err
+	}
+	header.firstSlowField = first
+	header.slowTimestamps = header.slowTimestamps[:0]
+	header.slowValues.Reset()
+	for _, field := range cache.fields[first:] {
+		if index, found := header.columns.FindField(field); found {
+			err = reader.ReadColumn(&s.column, &header.columns, index)
+			if err != nil || len(header.slowTimestamps)+s.column.Values.Len() > len(s.header.timestamps)/2 {
+				header.slowEnds, header.timestamps = header.slowEnds[:0], append(header.timestamps, s.header.timestamps...)
+				cache.sizeBytes += 8 * len(header.timestamps)
+				return false, err
+			}
+			header.slowTimestamps = append(header.slowTimestamps, s.column.SelectTimestamps(s.header.timestamps, &s.timestampBuffer)...)
+			header.slowValues.AppendRange(&s.column.Values, 0, s.column.Values.Len())
+		}
+		header.slowEnds = append(header.slowEnds, len(header.slowTimestamps))
+	}
+	cache.sizeBytes += 8*len(header.slowEnds) + 17*len(header.slowTimestamps) + len(header.slowValues.Text)
+	return true, nil
+}

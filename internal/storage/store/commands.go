@@ -1,0 +1,142 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+// A command starts with its type and its version. Type 1 is row.CommandBatch.
+const (
+	commandDeletion         = 2
+	commandRetention        = 3
+	commandResolvedDeletion = 5
+	commandVersion          = 1
+)
+
+// ErrSplitsRollup refuses a query or a deletion that needs readings of which only rollups are retained.
+var ErrSplitsRollup = errors.New("only rollups are retained")
+
+// Floors are the least timestamps that retention keeps, or math.MinInt64. Rollups does not exceed Readings.
+type Floors segment.Floors
+
+func formatTimestamp(timestamp int64) string {
+	return time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano)
+}
+
+// clipArchived returns the part of times in which only rollups are retained.
+func (f Floors) clipArchived(times row.TimeRange) row.TimeRange {
+	if f.Readings == math.MinInt64 {
+		return segment.NoTime
+	}
+	return row.TimeRange{Min: max(times.Min, f.Rollups), Max: min(times.Max, f.Readings-1)}
+}
+
+// isAligned reports whether times is empty or consists of whole buckets of the given width.
+func isAligned(times row.TimeRange, width int64) bool {
+	return times.Min > times.Max ||
+		segment.LocateBucket(times.Min, width).Min == times.Min && segment.LocateBucket(times.Max, width).Max == times.Max
+}
+
+// CheckDeletion returns an ErrSplitsRollup if times covers part of a day of which only rollups are retained.
+func (f Floors) CheckDeletion(times row.TimeRange) error {
+	if !isAligned(f.clipArchived(times), segment.Day) {
+		return fmt.Errorf("%w before %s: a deletion there must start and end at midnight UTC",
+			ErrSplitsRollup, formatTimestamp(f.Readings))
+	}
+	return nil
+}
+
+// alignDeletion shrinks times to whole days below floor. It matters only for entries of releases before 0.5.0, whose leaders did not check.
+func alignDeletion(times row.TimeRange, floor int64) row.TimeRange {
+	if day := segment.LocateBucket(times.Min, segment.Day); times.Min < floor && day.Min != times.Min {
+		times.Min = day.Max + 1
+	}
+	if day := segment.LocateBucket(times.Max, segment.Day); times.Max < floor && day.Max != times.Max {
+		if day.Min == math.MinInt64 {
+			return segment.NoTime
+		}
+		times.Max = day.Min - 1
+	}
+	return times
+}
+
+// EncodeRetention returns the command that raises the floors. Each is rounded down to a day and never
+// decreases; math.MinInt64 leaves it unchanged. The rollups floor does not rise above the readings floor.
+func EncodeRetention(readingsFloor, rollupsFloor int64) []byte {
+	return binary.AppendVarint(binary.AppendVarint([]byte{commandRetention, commandVersion}, readingsFloor), rollupsFloor)
+}
+
+// ParseReadingsFloor returns the readings floor of a retention command, and math.MinInt64 for any other command.
+func ParseReadingsFloor(command []byte) int64 {
+	if len(command) < 2 || command[0] != commandRetention || command[1] != commandVersion {
+		return math.MinInt64
+	}
+	arguments := segment.NewParser(command[2:])
+	return rollup.BucketStart(arguments.Varint(), segment.Day)
+}
+
+// FindExpiredRows returns the ordinals of the well-formed rows that Apply would drop, now or once
+// the readings floor has risen to pendingFloor.
+func (s *Store) FindExpiredRows(rows []byte, pendingFloor int64) (ordinals []int) {
+	floor := max(s.ReadingsFloor(), pendingFloor)
+	for ordinal := 0; len(rows) > 0 && floor != math.MinInt64; ordinal++ {
+		var encoded row.Row
+		encoded, rows = row.NextRow(rows)
+		if encoded.Timestamp() < floor {
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	return ordinals
+}
+
+// ReadingsFloor returns the oldest timestamp that the store accepts.
+func (s *Store) ReadingsFloor() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// After a forced recovery, received files can hide readings above the floor of the kept log.
+	return max(s.floors.Readings, s.version.purgedFloors.Readings)
+}
+
+func (s *Store) applyMaintenance(index topology.LogIndex, command []byte) {
+	if len(command) < 2 || command[1] != commandVersion {
+		return
+	}
+	switch arguments := segment.NewParser(command[2:]); command[0] {
+	case commandDeletion:
+		s.applySelectors(index, command)
+	case commandMarkers:
+		s.applyMarkers(command)
+	case commandRetention:
+		s.applyRetention(&arguments)
+	case commandResolvedDeletion:
+		if tombstone, _, droppedTurbines := decodeResolvedDeletion(command); tombstone != nil {
+			s.markDroppedTurbines(index, droppedTurbines)
+			s.addTombstone(index, tombstone)
+		}
+	case commandDirections:
+		s.applyDirections(Directions(command[2:]))
+	}
+}
+
+func (s *Store) applyRetention(arguments *segment.Parser) {
+	floors := segment.Floors{
+		Readings: rollup.BucketStart(arguments.Varint(), segment.Day),
+		Rollups:  rollup.BucketStart(arguments.Varint(), segment.Day),
+	}
+	if arguments.Finish("retention command") != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.floors = s.floors.Raise(floors)
+	s.floors.Rollups = min(s.floors.Rollups, s.floors.Readings)
+	s.active.sizeBytes += commandOverheadBytes
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+// DefaultDirections selects the series that count as directions without a declaration.
+const DefaultDirections = `{__name__=~"(?i).*(dir|yaw|heading|azimuth).*"}`
+
+const (
+	commandDirections = 7
+	// maxDirectionsBytes bounds a declaration, which every segment and its manifest entry repeat.
+	maxDirectionsBytes = 1024
+	// replacedFloorFormat is the last selector of a stored declaration whose predecessor had other selectors. It matches
+	// no series, and holds the readings floor at the time of that replacement.
+	replacedFloorFormat = `{__replaced_below__="%d"}`
+)
+
+// Directions is a declaration of the series whose rollups keep the sums of circular means, besides
+// DefaultDirections. It is a JSON list of selectors, or empty.
+type Directions string
+
+// NewDirections returns the declaration of the series that match any of the Prometheus selectors.
+func NewDirections(selectors []string) (Directions, error) {
+	encoded := joinSelectors(selectors)
+	if len(encoded) > maxDirectionsBytes {
+		return "", fmt.Errorf("the selectors of directions have %d bytes, expected at most %d; use a regular expression", len(encoded), maxDirectionsBytes)
+	}
+	if declared, _ := encoded.splitReplacedFloor(); len(declared) < len(selectors) {
+		return "", fmt.Errorf("the selector %s has a reserved label name", selectors[len(declared)])
+	}
+	_, err := encoded.parseSelectors()
+	return encoded, err
+}
+
+func joinSelectors(selectors []string) Directions {
+	if len(selectors) == 0 {
+		return ""
+	}
+	encoded, _ := json.Marshal(selectors) // Strings cannot fail to encode.
+	return Directions(encoded)
+}
+
+// splitReplacedFloor returns the selectors of a stored declaration, and the timestamp below which readings may have
+// expired under other selectors, or math.MinInt64.
+func (d Directions) splitReplacedFloor() (selectors []string, replacedFloor int64) {
+	selectors = d.ListSelectors()
+	if last := len(selectors) - 1; last >= 0 {
+		if _, err := fmt.Sscanf(selectors[last], replacedFloorFormat, &replacedFloor); err == nil {
+			return selectors[:last], replacedFloor
+		}
+	}
+	return selectors, math.MinInt64
+}
+
+// replaceWith returns the stored form of next, which replaces the stored declaration d at the given readings floor.
+// A replica may write the final rollups below that floor at any later time, and must not omit the directions of d.
+func (d Directions) replaceWith(next Directions, readingsFloor int64) Directions {
+	previous, replacedFloor := d.splitReplacedFloor()
+	selectors := next.ListSelectors()
+	if slices.ContainsFunc(previous, func(selector string) bool { return !slices.Contains(selectors, selector) }) {
+		replacedFloor = max(replacedFloor, readingsFloor)
+	}
+	if replacedFloor == math.MinInt64 {
+		return next
+	}
+	return joinSelectors(append(selectors, fmt.Sprintf(replacedFloorFormat, replacedFloor)))
+}
+
+// findReplacedFloor returns the timestamp below which new final records keep the directions of every series.
+func (v *version) findReplacedFloor() int64 {
+	_, replacedFloor := Directions(v.directions).splitReplacedFloor()
+	return replacedFloor
+}
+
+// ListSelectors returns the declared selectors.
+func (d Directions) ListSelectors() (selectors []string) {
+	_ = json.Unmarshal([]byte(d), &selectors) // An empty or malformed declaration has none.
+	return selectors
+}
+
+func (d Directions) parseSelectors() ([][]*labels.Matcher, error) {
+	return selectorParser.ParseMetricSelectors(append(d.ListSelectors(), DefaultDirections))
+}
+
+// EncodeDirections returns the command that replaces the declaration. It needs topology.Format2.
+func EncodeDirections(directions Directions) []byte {
+	return append([]byte{commandDirections, commandVersion}, directions...)
+}
+
+func (s *Store) applyDirections(directions Directions) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.directions = s.directions.replaceWith(directions, s.floors.Readings)
+	s.active.sizeBytes += commandOverheadBytes
+}
+
+// Directions returns the declaration in force.
+func (s *Snapshot) Directions() Directions { return ParseStoredDirections(string(s.directions)) }
+
+// ParseStoredDirections returns the declaration in segment.Header.Directions, without the selector of replacedFloorFormat.
+func ParseStoredDirections(stored string) Directions {
+	selectors, _ := Directions(stored).splitReplacedFloor()
+	return joinSelectors(selectors)
+}
+
+// selectDirections returns the series whose new records get the sums of circular means.
+func (s *Snapshot) selectDirections() (map[segment.SeriesID]bool, error) {
+	selectors, err := Directions(s.version.rollups.directions).parseSelectors()
+	if err != nil {
+		return nil, err
+	}
+	selected := map[segment.SeriesID]bool{}
+	s.Catalog().Select(selectors, func(selection catalog.Selection) bool {
+		for _, field := range selection.Fields {
+			selected[segment.MakeSeriesID(selection.Source, field)] = true
+		}
+		return true
+	})
+	return selected, nil
+}

@@ -1,0 +1,382 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
+)
+
+const (
+	// A selection of fewer than minCachedFields fields, or of a small share of its source's, first searches its source's
+	// newest rows, up to maxQuickRows. They hold the fields that are sampled often, which then need no cache entry.
+	minCachedFields = 4
+	maxQuickRows    = 4
+)
+
+// latestSearch holds the best reading so far of each selected field. Data is searched from the newest log
+// position back, so a reading replaces the best one only if its timestamp is greater.
+type latestSearch struct {
+	rows       []row.Row // See latestSnapshot.ListRows.
+	fields     []row.FieldIndex
+	candidates []latestCandidate // Parallel to fields.
+	times      row.TimeRange
+	text       []byte
+	deleted    []row.TimeRange
+	cursor     cursor
+	order      []row.FieldIndex
+}
+
+type latestCandidate struct {
+	found     bool
+	isCached  bool   // See loadCandidates.
+	rowNumber uint32 // If it is from the memtable being searched: within one row, the later value wins.
+	timestamp int64
+	value     row.Value
+}
+
+func (l *latestSearch) begin(fields []row.FieldIndex, times row.TimeRange) {
+	clear(l.candidates)
+	l.fields = fields
+	l.times = times
+	l.text = l.text[:0]
+	l.candidates = slices.Grow(l.candidates[:0], len(fields))[:len(fields)]
+}
+
+// copyText returns value with text that lasts until the next search.
+func (l *latestSearch) copyText(value row.Value) row.Value {
+	if textStart := len(l.text); value.Kind == row.KindString {
+		l.text = append(l.text, value.Text...)
+		value.Text = l.text[textStart:len(l.text):len(l.text)]
+	}
+	return value
+}
+
+// narrowRange returns the part of the searched range in which a reading would beat the candidate.
+func (l *latestSearch) narrowRange(candidate *latestCandidate) row.TimeRange {
+	switch {
+	case !candidate.found:
+		return l.times
+	case candidate.timestamp == math.MaxInt64:
+		return segment.NoTime
+	default:
+		return row.TimeRange{Min: candidate.timestamp + 1, Max: l.times.Max}
+	}
+}
+
+// computeOpenRange returns the range in which a reading would beat some candidate.
+func (l *latestSearch) computeOpenRange() row.TimeRange {
+	open := segment.NoTime
+	for i := range l.candidates {
+		open = segment.Union(open, l.narrowRange(&l.candidates[i]))
+		if open == l.times {
+			break
+		}
+	}
+	return open
+}
+
+// Latest visits, for each field of the selection that has one, the reading with the greatest timestamp within times.
+// The fields ascend by name. In that order the sources of one model share their names, whichever field arrived first.
+func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
+	visit func(field row.FieldIndex, timestamp int64, value row.Value) error,
+) error {
+	result, err := r.findLatest(selection, times)
+	for i := 0; err == nil && i < len(result.Fields); i++ {
+		err = visit(result.Fields[i], result.Timestamps[i], result.Values.Value(i))
+	}
+	return err
+}
+
+// FindLatestRow returns what Latest visits. The result is valid until the reader's next call, and must not be modified.
+func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
+	result, err := r.findLatest(selection, times)
+	if err != nil {
+		return nil, err
+	}
+	if result.Names == "" && len(result.Fields) > 0 {
+		result.Names = r.snapshot.Catalog().ListNames(selection.Source, result.Fields)
+	}
+	return result, nil
+}
+
+// PrefetchLatest announces that the call of FindLatestRow after the next will be for source.
+func (r *Reader) PrefetchLatest(source row.SourceID) {
+	if r.snapshot.cache != nil {
+		r.snapshot.cache.latest.Prefetch(source)
+	}
+}
+
+// findLatest may leave the result's Names empty.
+func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
+	result := &r.latestRow
+	result.Reset()
+	times.Min = max(times.Min, r.snapshot.floors.Readings)
+	if len(selection.Fields) > 0 && r.snapshot.cache != nil {
+		isServed, err := r.findLiveReadings(selection, times)
+		if isServed || err != nil {
+			return result, err
+		}
+	}
+	search := &r.latest
+	r.beginSource(selection)
+	search.begin(selection.Fields, times)
+	defer search.begin(nil, times) // The pooled memory must not keep a memtable's commands alive.
+	if err := r.searchLayers(searchPosition{}); err != nil {
+		return nil, err
+	}
+	r.copyCandidates(selection)
+	return result, nil
+}
+
+// findLiveReadings fills r.latestRow from the newest rows or through the cache, if one of them suits the query.
+func (r *Reader) findLiveReadings(selection catalog.Selection, times row.TimeRange) (isServed bool, err error) {
+	if r.snapshot.Catalog().IsSparse(selection.Source) { // An entry of the cache has an element per field index.
+		return false, nil
+	}
+	fieldCount := r.snapshot.Catalog().FieldCount(selection.Source)
+	isWide := latest.IsWide(selection, fieldCount)
+	if !isWide || len(selection.Fields) < minCachedFields {
+		isServed = r.searchNewestRows(selection, times)
+		if isServed || !isWide && times.Max < r.snapshot.findLiveStart() {
+			return isServed, nil
+		}
+	}
+	isServed, err = r.snapshot.cache.latest.CopyRow(&r.latestRow, latestSnapshot{r}, selection, fieldCount, times)
+	if !isServed || err != nil {
+		return false, err
+	}
+	return true, r.searchNewerFields(selection.Source, times)
+}
+
+// searchNewestRows fills r.latestRow, and reports true, if up to maxQuickRows rows of the active memtable decide all fields.
+func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRange) bool {
+	search := &r.latest
+	r.beginSource(selection)
+	search.begin(selection.Fields, times)
+	defer search.begin(nil, times)
+	view := r.snapshot.findActiveView()
+	open, isFinished := r.searchMemtable(view, times, 0, maxQuickRows)
+	if !isFinished || r.mayHaveOlderLayer(open) {
+		return false
+	}
+	r.copyCandidates(selection)
+	return true
+}
+
+// mayHaveOlderLayer reports whether a layer before the active memtable may have a reading of the current source within times.
+func (r *Reader) mayHaveOlderLayer(times row.TimeRange) bool {
+	memtables := r.snapshot.memtables
+	for index := range len(memtables) - 1 {
+		number := memtables[index].findNewestRow(r.source)
+		if number != 0 && memtables[index].table.links.at(number).maxTimestamp >= times.Min {
+			return true
+		}
+	}
+	current := r.snapshot.version
+	for rank := len(current.segments) - 1; rank >= 0 && current.timeBounds[rank] >= times.Min; rank-- {
+		mayHold, err := current.segments[rank].mayHold(r.source, times)
+		if mayHold || err != nil || current.lacksTombstones { // The full search reports the errors.
+			return true
+		}
+	}
+	return false
+}
+
+// copyCandidates appends the readings that the search has found to r.latestRow.
+func (r *Reader) copyCandidates(selection catalog.Selection) {
+	search := &r.latest
+	search.order = latest.AppendNameOrder(search.order[:0], r.snapshot.Catalog(), selection)
+	for _, i := range search.order {
+		if candidate := &search.candidates[i]; candidate.found {
+			r.latestRow.AddReading(selection.Fields[i], candidate.timestamp, candidate.value)
+		}
+	}
+}
+
+// searchNewerFields replaces the placeholders in r.latestRow, of the fields whose latest reading is after times. A PromQL
+// query that was delayed has some. They are the fast fields, so their search ends within a few rows, unlike that of all.
+func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) error {
+	result := &r.latestRow
+	search := &r.latest
+	fields := result.NewerFields
+	if len(fields) == 0 {
+		return nil
+	}
+	slices.Sort(fields)
+	r.beginSource(catalog.Selection{Source: source, Fields: fields})
+	search.begin(fields, times)
+	defer search.begin(nil, times)
+	if err := r.searchLayers(searchPosition{}); err != nil {
+		return err
+	}
+	values := &result.Values
+	count := 0
+	for index, field := range result.Fields {
+		timestamp := result.Timestamps[index]
+		kind := values.Kinds[index]
+		bits := values.Bits[index]
+		if kind == latest.KindAbsent {
+			position, _ := slices.BinarySearch(fields, field)
+			candidate := &search.candidates[position]
+			if !candidate.found {
+				continue
+			}
+			timestamp = candidate.timestamp
+			kind = candidate.value.Kind
+			bits = candidate.value.Bits
+			if kind == row.KindString {
+				bits = values.AppendText(candidate.value.Text)
+			}
+		}
+		result.Fields[count] = field
+		result.Timestamps[count] = timestamp
+		values.Kinds[count] = kind
+		values.Bits[count] = bits
+		count++
+	}
+	result.Fields = result.Fields[:count]
+	result.Timestamps = result.Timestamps[:count]
+	values.Kinds = values.Kinds[:count]
+	values.Bits = values.Bits[:count]
+	return nil
+}
+
+// searchLayers updates the candidates from the layers that hold anything after the given position.
+func (r *Reader) searchLayers(after searchPosition) error {
+	search := &r.latest
+	open := search.computeOpenRange()
+	for i := len(r.snapshot.memtables) - 1; i >= 0; i-- {
+		view := &r.snapshot.memtables[i]
+		if view.table.first == after.first {
+			r.searchMemtable(view, open, after.rowCount, math.MaxInt)
+			return nil
+		}
+		if view.times.Overlaps(open) {
+			open, _ = r.searchMemtable(view, open, 0, math.MaxInt)
+		}
+	}
+	segments := r.snapshot.version.segments
+	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.first && r.snapshot.version.timeBounds[rank] >= open.Min; rank-- {
+		r.fragments = r.fragments[:0]
+		source, err := r.addSegmentFragment(rank, open)
+		if source != nil && err == nil {
+			err = r.searchSegment(source)
+			open = search.computeOpenRange()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// searchMemtable updates the candidates from the rows within open after the first skippedRows, and returns the new open range.
+// It stops unfinished after maxRows rows.
+func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange, skippedRows uint32, maxRows int) (_ row.TimeRange, isFinished bool) {
+	search := &r.latest
+	for i := range search.candidates {
+		search.candidates[i].rowNumber = 0
+	}
+	for number := view.findNewestRow(r.source); number > skippedRows; {
+		link := view.table.links.at(number)
+		if link.maxTimestamp < open.Min {
+			break
+		}
+		if maxRows == 0 {
+			return open, false
+		}
+		maxRows--
+		if encoded := view.readRow(link); open.Contains(encoded.Timestamp()) {
+			isImproved := r.searchRow(view, number, encoded)
+			if isImproved {
+				open = search.computeOpenRange()
+			}
+		}
+		number = link.previous
+	}
+	return open, true
+}
+
+func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (improved bool) {
+	search := &r.latest
+	timestamp := encoded.Timestamp()
+	if len(search.fields) <= maxLookupFields {
+		for index, field := range search.fields {
+			if candidate := &search.candidates[index]; candidate.found && candidate.timestamp >= timestamp {
+				continue
+			}
+			if value, isFound := encoded.Find(field); isFound && !r.isValueDeleted(view, number, field, timestamp) {
+				search.candidates[index] = latestCandidate{found: true, rowNumber: number, timestamp: timestamp, value: value}
+				improved = true
+			}
+		}
+		return improved
+	}
+	for values := encoded.Values(); values.Next(); {
+		index := int(values.Field)
+		if index >= len(search.fields) || search.fields[index] != values.Field {
+			var selected bool
+			index, selected = slices.BinarySearch(search.fields, values.Field)
+			if !selected {
+				continue
+			}
+		}
+		candidate := &search.candidates[index]
+		if candidate.found && candidate.timestamp >= timestamp && candidate.rowNumber != number {
+			continue
+		}
+		if r.isValueDeleted(view, number, values.Field, timestamp) {
+			continue
+		}
+		*candidate = latestCandidate{found: true, rowNumber: number, timestamp: timestamp, value: values.Value}
+		improved = true
+	}
+	return improved
+}
+
+// isValueDeleted reports whether a tombstone hides a value of the current source in the view's row with the given number.
+func (r *Reader) isValueDeleted(view *memtableView, number uint32, field row.FieldIndex, timestamp int64) bool {
+	if len(r.tombstones) == 0 && len(view.tombstones) == 0 {
+		return false
+	}
+	search := &r.latest
+	search.deleted = r.appendDeleted(search.deleted[:0], field, view.lastIndex)
+	return isDeleted(view.tombstones, number, r.source, field, timestamp) ||
+		slices.ContainsFunc(search.deleted, row.TimeRange{Min: timestamp, Max: timestamp}.Overlaps)
+}
+
+func (r *Reader) searchSegment(source *fragment) error {
+	search := &r.latest
+	blocks := source.index.Blocks
+	blocks = blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].Times.Min > search.times.Max })]
+	for i, field := range search.fields {
+		candidate := &search.candidates[i]
+		walker := &search.cursor
+		times := search.narrowRange(candidate)
+		walker.reset(r, source, field, times, nil)
+		for index := min(len(blocks), walker.blockCount) - 1; index >= 0 && blocks[index].Times.Max >= times.Min; index-- {
+			if err := walker.loadBlock(index); err != nil {
+				return err
+			}
+			if start, end := segment.FindRows(walker.Timestamps, times); start < end {
+				value := search.copyText(walker.Values.Value(end - 1))
+				*candidate = latestCandidate{found: true, timestamp: walker.Timestamps[end-1], value: value}
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// findLiveStart returns the timestamp before which the end of a range makes a query historical: the newest rows are after it.
+func (s *Snapshot) findLiveStart() int64 {
+	if view := s.findActiveView(); view.rowCount > 0 {
+		return view.readRow(view.table.links.at(1)).Timestamp()
+	}
+	return s.findNewestTimestamp()
+}

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+// maxSealRecords is the number of seals across which a store can bound its changes.
+const maxSealRecords = 64
+
+// sealRecord is the time range of the rows of the sealed memtable that starts at log index first.
+type sealRecord struct {
+	first topology.LogIndex
+	times row.TimeRange
+}
+
+// Revision identifies the state of a snapshot, for a caller that caches what it computed from it.
+type Revision struct {
+	// Generation is unique among the stores of a Shared, and changes with a deletion or an install.
+	Generation uint64
+	position   searchPosition
+	floors     Floors
+}
+
+// recordSeal requires Store.mutex.
+func (s *Store) recordSeal(table *memtable) {
+	kept := s.seals[max(0, len(s.seals)+1-maxSealRecords):]
+	s.seals = append(slices.Clip(kept), sealRecord{table.first, table.times})
+}
+
+// Revision returns the state of a snapshot from Store.Snapshot.
+func (s *Snapshot) Revision() Revision {
+	active := s.findActiveView()
+	return Revision{s.cache.id, searchPosition{active.table.first, active.rowCount}, s.floors}
+}
+
+// BoundChanges returns a range outside which the snapshot has the same readings as that of an earlier revision.
+// It is empty if nothing changed, and row.AllTime if nothing is known.
+func (s *Snapshot) BoundChanges(earlier Revision) row.TimeRange {
+	current := s.Revision()
+	switch {
+	case current == earlier:
+		return segment.NoTime
+	case current.Generation != earlier.Generation || current.floors != earlier.floors || earlier.position.IsAfter(current.position):
+		return row.AllTime
+	}
+	changed := s.findActiveView().times
+	first := current.position.first
+	for i := len(s.seals) - 1; i >= 0 && first > earlier.position.first; i-- {
+		changed, first = segment.Union(changed, s.seals[i].times), s.seals[i].first
+	}
+	if first != earlier.position.first {
+		return row.AllTime
+	}
+	return changed
+}

@@ -1,0 +1,220 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+)
+
+// rollupJob writes up to one rollup file per level from a snapshot of the segments, and commits them together.
+type rollupJob struct {
+	ctx      context.Context
+	store    *Store
+	snapshot *Snapshot
+	reader   *Reader
+	buffers  memory.Reservation
+	outputs  [segment.LevelFinal + 1]*rollupOutput
+
+	directions map[segment.SeriesID]bool
+	collector  recordCollector
+}
+
+// rollupOutput is a rollup file that is being written.
+type rollupOutput struct {
+	number uint64
+	file   vfs.File // Nil once it is finished.
+	writer segment.RollupWriter
+	stored *storedRollup
+}
+
+// runRollupJob calls work with a new job, and then drops the files that it did not commit.
+func (s *Store) runRollupJob(ctx context.Context, snapshot *Snapshot, work rollupTask) (err error) {
+	job := &rollupJob{ctx: ctx, store: s, snapshot: snapshot, reader: snapshot.NewReader()}
+	job.buffers = s.shared.Memory().NewReservation(memory.Maintenance)
+	defer job.buffers.Release()
+	job.directions, err = snapshot.selectDirections()
+	if err == nil {
+		err = work(job)
+	}
+	for _, output := range job.outputs {
+		if output != nil && output.stored == nil {
+			_ = job.finishOutput(output, err) // The file is dropped.
+		}
+		if output != nil {
+			s.unpinFile(&output.stored.storedFile)
+		}
+	}
+	if errors.Is(err, ErrCorruption) && snapshot.version.rollups.hasDamagedDerived() {
+		s.hasDamagedRollups.Store(true) // The next job drops the file.
+		s.shared.options.Logger.Error("a damaged rollup file is rebuilt", "error", err)
+		return nil
+	}
+	return err
+}
+
+// beginOutput starts the file of a level. days matters for a final file only.
+func (j *rollupJob) beginOutput(level segment.Level, days row.TimeRange, tileBytes int) error {
+	number, err := j.store.allocateRollupNumber()
+	if err != nil {
+		return err
+	}
+	file, err := j.store.fileSystem.Create(j.store.locateRollup(number))
+	if err != nil {
+		return err
+	}
+	output := &rollupOutput{number: number, file: file}
+	output.writer.Reset(file, segment.RollupHeader{Level: level, Index: j.snapshot.DurableIndex(), Days: days}, tileBytes)
+	j.outputs[level] = output
+	return nil
+}
+
+// finishOutput completes the file unless the job has failed, and hands it to the store's reference counting.
+func (j *rollupJob) finishOutput(output *rollupOutput, err error) error {
+	var result segment.RollupResult
+	if err == nil {
+		result, err = output.writer.Finish()
+	}
+	j.store.shared.rollupBytes.Add(result.Size)
+	output.stored = j.store.newRollup(output.number, result)
+	j.store.adoptFile(&output.stored.storedFile)
+	return errors.Join(err, output.file.Close())
+}
+
+// writeRecords adds records of the current source's field to the file of a level, which it begins if necessary.
+func (j *rollupJob) writeRecords(level segment.Level, field row.FieldIndex, records []rollup.Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	if j.outputs[level] == nil {
+		if err := j.beginOutput(level, segment.NoTime, 0); err != nil {
+			return err
+		}
+	}
+	source := j.reader.source
+	writer := &j.outputs[level].writer
+	writer.AddRecords(source, field, xxh3.HashString(j.snapshot.Catalog().FieldName(source, field)), records)
+	return cmp.Or(writer.Err(), admission.Yield(j.ctx))
+}
+
+// commit makes the files durable, and then changes the rollup set. A level without a file is nil in written.
+func (j *rollupJob) commit(edit func(next *rollupSet, current *version, written []*storedRollup)) error {
+	written := make([]*storedRollup, len(j.outputs))
+	for level, output := range j.outputs {
+		if output == nil {
+			continue
+		}
+		if err := j.finishOutput(output, nil); err != nil {
+			return err
+		}
+		written[level] = output.stored
+	}
+	if err := j.store.fileSystem.SyncDirectory(j.store.directory); err != nil {
+		return err
+	}
+	failpoint.Reach(failpoint.BeforeRollupSwitch)
+	defer failpoint.Reach(failpoint.AfterRollupSwitch)
+	return j.store.commitRollups(func(next *rollupSet, current *version) { edit(next, current, written) })
+}
+
+// visitSources calls visit with all fields of each source, in ascending order, after making it the reader's current one.
+func (j *rollupJob) visitSources(visit func(catalog.Selection) error) error {
+	names := j.snapshot.Catalog()
+	for source := range names.Sources() {
+		selection := catalog.Selection{Source: source, Fields: names.ListStoredFields(source)}
+		if len(selection.Fields) == 0 {
+			continue
+		}
+		j.reader.beginSource(selection)
+		j.reader.lazyRankCount = len(j.snapshot.version.segments)
+		if err := cmp.Or(visit(selection), admission.Yield(j.ctx)); err != nil {
+			return err
+		}
+		j.chargeBuffers()
+	}
+	return nil
+}
+
+func (j *rollupJob) chargeBuffers() {
+	sizeBytes := j.reader.EstimateBytes()
+	for _, output := range j.outputs {
+		if output != nil {
+			sizeBytes += output.writer.SumCapacity()
+		}
+	}
+	j.buffers.Resize(int64(sizeBytes))
+}
+
+func (j *rollupJob) isDirection(field row.FieldIndex) bool {
+	return j.directions[segment.MakeSeriesID(j.reader.source, field)]
+}
+
+// recordCollector is a scanner that accepts everything, and builds the records of one level.
+type recordCollector struct {
+	Scanner
+	builder rollup.Builder
+}
+
+// reset starts to build records of the given width for field.
+func (c *recordCollector) reset(field row.FieldIndex, width int64, isDirection bool) {
+	if c.VisitReadings == nil {
+		c.VisitReadings = c.visitReadings
+		c.VisitRecords = c.visitRecords
+	}
+	c.field = field
+	c.MaxWidth = width
+	c.Omitted = rollup.FieldDirections
+	if isDirection {
+		c.Omitted = 0
+	}
+	c.builder.Reset(width, isDirection)
+}
+
+func (c *recordCollector) visitReadings(_ row.FieldIndex, timestamps []int64, values *codec.Column, start, end int) error {
+	c.builder.AddReadings(timestamps, values, start, end)
+	return nil
+}
+
+func (c *recordCollector) visitRecords(_ row.FieldIndex, records []rollup.Record) (int, error) {
+	for i := range records {
+		c.builder.AddRecord(&records[i])
+	}
+	return len(records), nil
+}
+
+// choosePiece returns the leading whole days of times that hold about one job's share of the stored bytes.
+func (j *rollupJob) choosePiece(times row.TimeRange) row.TimeRange {
+	type sample struct{ timestamp, sizeBytes int64 }
+	var samples []sample
+	for _, stored := range j.snapshot.version.segments {
+		for _, quantile := range stored.Quantiles {
+			samples = append(samples, sample{quantile, stored.Size / segment.QuantileCount})
+		}
+	}
+	for _, stored := range j.snapshot.version.rollups.finals {
+		samples = append(samples, sample{stored.info.MedianTime, stored.Size})
+	}
+	samples = slices.DeleteFunc(samples, func(candidate sample) bool { return !times.Contains(candidate.timestamp) })
+	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.timestamp, right.timestamp) })
+	remainingBytes := j.store.computeRollupJobBytes()
+	for _, next := range samples {
+		remainingBytes -= next.sizeBytes
+		if remainingBytes <= 0 {
+			times.Max = segment.LocateBucket(next.timestamp, segment.Day).Max
+			break
+		}
+	}
+	return times
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+// findRollupFloor returns the timestamp below which a level's records are of no use.
+func (v *version) findRollupFloor(level segment.Level) int64 {
+	if level == segment.LevelTenMinutes {
+		return max(v.floors.Rollups, v.finalFloor)
+	}
+	return v.floors.Rollups
+}
+
+// mergeRollups replaces neighbors of one derived level with their net effect, without deleted and expired records.
+func (j *rollupJob) mergeRollups(inputs []*storedRollup) error {
+	level := inputs[0].info.Level
+	tileBytes := j.store.shared.options.RollupTileBytes
+	if level == segment.LevelTenMinutes { // Long queries read only their edges from it.
+		tileBytes = 0
+	}
+	if err := j.beginOutput(level, segment.NoTime, tileBytes); err != nil {
+		return err
+	}
+	retained := segment.From(j.snapshot.version.findRollupFloor(level))
+	var spans segment.TimeSet
+	var records []rollup.Record
+	copySeries := func(field row.FieldIndex) (err error) {
+		spans, err = j.reader.addChunkTimes(spans[:0], inputs, field, retained)
+		for i := 0; i < len(spans) && err == nil; i++ {
+			err = splitIntoSpans(spans[i], level.Width(), spanBuckets, func(span row.TimeRange) (err error) {
+				records, err = j.reader.loadRecords(records, inputs, field, span, 0)
+				if err != nil {
+					return err
+				}
+				return j.writeRecords(level, field, records)
+			})
+		}
+		return err
+	}
+	err := j.visitSources(func(selection catalog.Selection) (err error) {
+		for i := 0; i < len(selection.Fields) && err == nil; i++ {
+			err = copySeries(selection.Fields[i])
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return j.commit(func(next *rollupSet, _ *version, written []*storedRollup) {
+		replacement := written[level : level+1]
+		if len(replacement[0].info.Times) == 0 {
+			replacement = nil
+		}
+		start := slices.Index(next.derived[level], inputs[0])
+		next.derived[level] = slices.Replace(next.derived[level], start, start+len(inputs), replacement...)
+	})
+}
+
+// writeFinalRollups writes the final file of the given whole days. It either extends the final files, from readings
+// and derived rollups, or replaces some of them.
+func (j *rollupJob) writeFinalRollups(days row.TimeRange) error {
+	if err := j.writeFinalRecords(days); err != nil {
+		return err
+	}
+	return j.commit(func(next *rollupSet, _ *version, written []*storedRollup) {
+		next.insertFinal(written[segment.LevelFinal])
+	})
+}
+
+// writeFinalRecords begins the job's final file, and writes the records of days to it.
+func (j *rollupJob) writeFinalRecords(days row.TimeRange) error {
+	if err := j.beginOutput(segment.LevelFinal, days, 0); err != nil {
+		return err
+	}
+	current := j.snapshot.version
+	collector := &j.collector
+	times := segment.Intersect(days, segment.From(j.snapshot.floors.Rollups))
+	isReplacement := days.Max < current.finalFloor
+	// The current declaration may lack series that were directions when these days expired.
+	keepsAllDirections := isReplacement || days.Min < current.findReplacedFloor()
+	var complete []rollup.Record
+	collector.reset(0, segment.TenMinutes, false)
+	collector.VisitRecords = func(field row.FieldIndex, records []rollup.Record) (int, error) {
+		count, _ := collector.visitRecords(field, records) // It accepts all.
+		complete = collector.builder.TakeComplete(complete)
+		return count, j.writeRecords(segment.LevelFinal, field, complete)
+	}
+	copySeries := func(field row.FieldIndex, usesRollups bool) (err error) {
+		collector.reset(field, segment.TenMinutes, keepsAllDirections || j.isDirection(field))
+		if usesRollups && !keepsAllDirections && (!j.isDirection(field) || !current.rollups.undeclared.Overlaps(times)) {
+			err = j.reader.sendThroughRollups(times, &collector.Scanner)
+		} else {
+			err = j.reader.sendBase(times, &collector.Scanner)
+		}
+		if err != nil {
+			return err
+		}
+		return j.writeRecords(segment.LevelFinal, field, collector.builder.Records)
+	}
+	return j.visitSources(func(selection catalog.Selection) error {
+		usesRollups, err := j.reader.beginScan(selection, times, &collector.Scanner)
+		for i := 0; i < len(selection.Fields) && err == nil; i++ {
+			err = copySeries(selection.Fields[i], usesRollups)
+		}
+		return err
+	})
+}
+
+// cleanRollups rewrites a file without what later tombstones hide, unless they name none of its sources.
+func (j *rollupJob) cleanRollups(stored *storedRollup) error {
+	isAffected, err := hasDeletedSource(&stored.storedFile, findPendingRollupTombstones(j.snapshot.version, stored))
+	switch {
+	case err != nil:
+		return err
+	case !isAffected:
+		stored.cleanedIndex.Store(j.snapshot.DurableIndex())
+		return nil
+	}
+	return j.rewriteRollups([]*storedRollup{stored})
+}
+
+// rewriteRollups replaces neighbors of any level with one file.
+func (j *rollupJob) rewriteRollups(inputs []*storedRollup) error {
+	if inputs[0].info.Level != segment.LevelFinal {
+		return j.mergeRollups(inputs)
+	}
+	days := segment.NoTime
+	for _, stored := range inputs {
+		days = segment.Union(days, stored.info.Days)
+	}
+	return j.writeFinalRollups(days)
+}

@@ -1,0 +1,396 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+const (
+	// batchDays bounds the days of one series whose records are in memory at a time.
+	batchDays = 32
+	// finalBytesPerReading estimates the size of a final record of a single reading, to compute a series' density.
+	finalBytesPerReading = 4
+	finestDepth          = uint8(segment.LevelTenMinutes)
+)
+
+// rollupUpdater recomputes derived records: the finest stored level from the base, and each coarser one from the next.
+type rollupUpdater struct {
+	*rollupJob
+	// The current source.
+	modified segment.TimeSet // The 10-minute buckets that may have changed.
+	rowCount int             // In the fragments that modify them.
+	minDepth uint8
+
+	days, input, dirty, finerDirty segment.TimeSet
+	oldDays, old                   []rollup.Record
+	finer, output, scratch         []rollup.Record
+}
+
+// updateRollups makes the derived rollups exact through the last of inputs, which are the next segments.
+func (j *rollupJob) updateRollups(inputs []*storedSegment) error {
+	current := j.snapshot.version
+	firstRank := slices.Index(current.segments, inputs[0])
+	retained := segment.From(max(current.finalFloor, j.snapshot.floors.Rollups))
+	u := &rollupUpdater{rollupJob: j}
+	j.reader.clearStaleBuckets()
+	err := j.visitSources(func(selection catalog.Selection) error {
+		for rank := firstRank; rank < firstRank+len(inputs); rank++ {
+			if _, err := j.reader.addSegmentFragment(rank, retained); err != nil {
+				return err
+			}
+		}
+		if err := u.findModifiedBuckets(selection, retained, current.rollups.index+1); err != nil {
+			return err
+		}
+		u.addDeletionEdges()
+		u.modified = u.modified.Clip(retained)
+		for _, invalid := range current.rollups.invalid {
+			u.modified = u.modified.Remove(invalid)
+		}
+		u.days = u.days[:0].AddWidened(u.modified, segment.Day)
+		depth := u.chooseDepth()
+		for i := 0; i < len(selection.Fields) && len(u.days) > 0; i++ {
+			if err := u.updateSeries(selection.Fields[i], depth); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return j.commit(func(next *rollupSet, _ *version, written []*storedRollup) {
+		next.appendDerived(written)
+		next.index = inputs[len(inputs)-1].Last.Index
+	})
+}
+
+func (r *rollupSet) appendDerived(written []*storedRollup) {
+	for level := range r.derived {
+		if written[level] != nil {
+			r.derived[level] = append(r.derived[level], written[level])
+		}
+	}
+}
+
+// findModifiedBuckets sets modified, rowCount and minDepth from the loaded fragments, and from the archives of the segments
+// that reach firstIndex.
+func (u *rollupUpdater) findModifiedBuckets(selection catalog.Selection, times row.TimeRange, firstIndex topology.LogIndex) error {
+	u.modified = u.modified[:0]
+	u.rowCount = 0
+	u.minDepth = 0
+	err := u.reader.visitTimestamps(times, func(timestamps []int64) {
+		u.modified = addBuckets(u.modified, timestamps)
+		u.rowCount += len(timestamps)
+	})
+	if err != nil || !u.snapshot.version.hasArchives {
+		return err
+	}
+	archives := u.reader.openArchiveReader()
+	selection.Source |= segment.ArchiveSource
+	if err := archives.loadFragments(selection, times, firstIndex); err != nil {
+		return err
+	}
+	return archives.visitTimestamps(times, func(days []int64) {
+		for _, day := range days {
+			u.modified = u.modified.Add(segment.LocateBucket(day, segment.Day))
+			u.minDepth = uint8(segment.LevelHour)
+		}
+	})
+}
+
+// visitTimestamps visits the timestamps within times of each block of the loaded fragments, which belong to segments.
+func (r *Reader) visitTimestamps(times row.TimeRange, visit func(timestamps []int64)) error {
+	for _, source := range r.fragments {
+		for _, block := range source.index.Blocks {
+			if !block.Times.Overlaps(times) {
+				continue
+			}
+			timestamps, err := r.readTimestamps(source, block.Extent)
+			if err != nil {
+				return err
+			}
+			start, end := segment.FindRows(timestamps, times)
+			visit(timestamps[start:end])
+		}
+	}
+	return nil
+}
+
+// addDeletionEdges marks as modified the buckets in which a new tombstone may cut a record. The records that it covers
+// need no update: reads apply it to older files.
+func (u *rollupUpdater) addDeletionEdges() {
+	for _, tombstone := range selectLaterTombstones(u.reader.tombstones, u.snapshot.version.rollups.index) {
+		days := segment.Widen(tombstone.Times, segment.Day)
+		if days.Min != tombstone.Times.Min {
+			u.modified = u.modified.Add(segment.LocateBucket(tombstone.Times.Min, segment.TenMinutes))
+		}
+		if days.Max != tombstone.Times.Max {
+			u.modified = u.modified.Add(segment.LocateBucket(tombstone.Times.Max, segment.TenMinutes))
+		}
+	}
+}
+
+func countBuckets(set segment.TimeSet, width int64) (count int) {
+	for _, times := range set {
+		count += int(uint64(times.Max-times.Min)/uint64(width)) + 1
+	}
+	return count
+}
+
+// chooseDepth returns the finest level whose records stand for enough of the current source's rows.
+func (u *rollupUpdater) chooseDepth() uint8 {
+	for level := segment.LevelTenMinutes; level > segment.LevelDay; level-- {
+		u.dirty = u.dirty[:0].AddWidened(u.modified, level.Width())
+		if u.rowCount >= u.store.shared.options.MinRollupRows*countBuckets(u.dirty, level.Width()) {
+			return uint8(level)
+		}
+	}
+	return u.minDepth
+}
+
+// updateSeries recomputes the modified buckets of a day that has all levels, and the whole of any other modified day.
+func (u *rollupUpdater) updateSeries(field row.FieldIndex, newDepth uint8) error {
+	return u.visitBatches(field, func(batch row.TimeRange) error {
+		for batch.Min <= batch.Max {
+			run := segment.LocateBucket(batch.Min, segment.Day)
+			old := u.findOldDay(run)
+			for run.Max < batch.Max && u.findOldDay(segment.LocateBucket(run.Max+1, segment.Day)) == old {
+				run.Max = segment.LocateBucket(run.Max+1, segment.Day).Max
+			}
+			depth := max(old.depth, newDepth)
+			u.dirty = append(u.dirty[:0], run)
+			u.input = append(u.input[:0], run)
+			// The other buckets of a new day belong to later segments, whose own update would repeat them.
+			if old.depth == finestDepth || !old.exists && depth == finestDepth {
+				u.input = append(u.input[:0], u.modified.SkipTo(run.Min)...).Clip(run)
+			}
+			if old.depth == finestDepth {
+				u.dirty = append(u.dirty[:0], u.input...)
+			}
+			if err := u.recomputeLevels(field, depth); err != nil {
+				return err
+			}
+			batch = segment.Intersect(batch, segment.After(run.Max))
+		}
+		return nil
+	})
+}
+
+// visitBatches visits u.days in parts, for each of which it loads u.oldDays.
+func (u *rollupUpdater) visitBatches(field row.FieldIndex, visit func(batch row.TimeRange) error) error {
+	for _, days := range u.days {
+		err := splitIntoSpans(days, segment.Day, batchDays, func(batch row.TimeRange) (err error) {
+			u.oldDays, err = u.reader.loadRecords(u.oldDays, u.snapshot.version.rollups.derived[segment.LevelDay], field, batch, rollup.AllFields)
+			if err != nil {
+				return err
+			}
+			return visit(batch)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storedDay describes the day record of a series.
+type storedDay struct {
+	exists bool
+	depth  uint8
+}
+
+func (u *rollupUpdater) findOldDay(day row.TimeRange) storedDay {
+	if records := selectRecords(u.oldDays, day); len(records) > 0 {
+		return storedDay{exists: true, depth: records[0].Depth}
+	}
+	return storedDay{}
+}
+
+// recomputeLevels replaces the records of u.dirty at the level depth with those of the base within u.input, and then
+// those of their buckets at the coarser levels.
+func (u *rollupUpdater) recomputeLevels(field row.FieldIndex, depth uint8) error {
+	collector := &u.collector
+	collector.reset(field, segment.Level(depth).Width(), u.isDirection(field))
+	for _, times := range u.input {
+		if err := u.reader.sendBase(times, &collector.Scanner); err != nil {
+			return err
+		}
+	}
+	for level := segment.Level(depth); ; level-- {
+		if err := u.writeLevel(level, field, depth); err != nil || level == segment.LevelDay {
+			return err
+		}
+		u.finer = append(u.finer[:0], collector.builder.Records...)
+		u.finerDirty = append(u.finerDirty[:0], u.dirty...)
+		u.dirty = u.dirty[:0].AddWidened(u.finerDirty, (level - 1).Width())
+		collector.reset(field, (level - 1).Width(), u.isDirection(field))
+		for _, times := range u.dirty {
+			if err := u.collectFiner(level, depth, times); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// collectFiner adds the records of a level within times to the collector: the new ones, and the stored ones in between.
+func (u *rollupUpdater) collectFiner(level segment.Level, depth uint8, times row.TimeRange) error {
+	scanner := &u.collector.Scanner
+	for _, recomputed := range u.finerDirty.SkipTo(times.Min) {
+		if recomputed.Min > times.Max {
+			break
+		}
+		if stored := segment.Intersect(times, segment.Before(recomputed.Min)); stored.Min <= stored.Max {
+			if err := u.reader.walkLevel(level, depth, stored, scanner); err != nil {
+				return err
+			}
+		}
+		_, _ = u.collector.visitRecords(scanner.field, selectRecords(u.finer, recomputed)) // It accepts all.
+		times = segment.Intersect(times, segment.After(recomputed.Max))
+	}
+	if times.Min > times.Max {
+		return nil
+	}
+	return u.reader.walkLevel(level, depth, times, scanner)
+}
+
+// writeLevel writes the collected records, and a marker for each dirty bucket whose older records they do not replace.
+func (u *rollupUpdater) writeLevel(level segment.Level, field row.FieldIndex, depth uint8) error {
+	records, width := u.collector.builder.Records, level.Width()
+	u.output = u.output[:0]
+	for _, times := range u.dirty {
+		if hasEveryBucket(selectRecords(records, times), times, width) {
+			continue
+		}
+		if err := u.appendMarkers(level, field, depth, times); err != nil {
+			return err
+		}
+	}
+	markerCount := len(u.output)
+	u.output = overlayRecords(append(u.output, records...), markerCount, width, &u.scratch)
+	for i := range u.output {
+		u.output[i].Depth = depth
+	}
+	return u.writeRecords(level, field, u.output)
+}
+
+func hasEveryBucket(records []rollup.Record, times row.TimeRange, width int64) bool {
+	for i := range records {
+		if bucket := segment.LocateBucket(records[i].FirstTimestamp, width); bucket.Min == times.Min {
+			times = segment.Intersect(times, segment.After(bucket.Max))
+		}
+	}
+	return times.Min > times.Max
+}
+
+// appendMarkers appends a marker for each stored record within times to u.output.
+func (u *rollupUpdater) appendMarkers(level segment.Level, field row.FieldIndex, depth uint8, times row.TimeRange) (err error) {
+	if level == segment.LevelDay && depth == finestDepth {
+		// The depth of a day without numbers spares the next update from reading all of its strings.
+		return splitIntoSpans(times, segment.Day, 1, func(day row.TimeRange) error {
+			u.output = append(u.output, rollup.MakeMarker(day.Min, depth))
+			return nil
+		})
+	}
+	u.old, err = u.reader.loadRecords(u.old, u.snapshot.version.rollups.derived[level], field, times, rollup.AllFields)
+	for i := range u.old {
+		u.output = append(u.output, rollup.MakeMarker(u.old[i].FirstTimestamp, depth))
+	}
+	return err
+}
+
+// rebuildRollups recomputes the leading days of times from the base: all series of invalid days, or else the directions.
+func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
+	finalFloor := j.snapshot.version.finalFloor
+	if times.Min < finalFloor {
+		times.Max = min(times.Max, finalFloor-1)
+	}
+	piece := j.choosePiece(times)
+	retained := segment.Intersect(piece, segment.From(j.snapshot.floors.Rollups))
+	u := &rollupUpdater{rollupJob: j}
+	j.reader.clearStaleBuckets()
+	err := j.visitSources(func(selection catalog.Selection) error {
+		if !isInvalid {
+			selection.Fields = slices.DeleteFunc(slices.Clone(selection.Fields), func(field row.FieldIndex) bool { return !j.isDirection(field) })
+		}
+		if len(selection.Fields) == 0 || retained.Min > retained.Max {
+			return nil
+		}
+		return u.rebuildSource(selection, retained)
+	})
+	if err != nil {
+		return err
+	}
+	// findRebuiltDays has skipped the final files in which another reader found damage during the job.
+	if timestamp, isMissing := j.snapshot.version.findMissingFinal(); isMissing {
+		return j.store.reportMissingRollups(timestamp)
+	}
+	return j.commit(func(next *rollupSet, current *version, written []*storedRollup) {
+		next.appendDerived(written)
+		next.undeclared = next.undeclared.Remove(piece)
+		if isInvalid { // Final rollups that arrived meanwhile reflect entries that the snapshot lacks.
+			next.invalid = next.invalid.Remove(piece).Add(segment.Intersect(segment.From(finalFloor), segment.Before(current.finalFloor)))
+		}
+	})
+}
+
+func (u *rollupUpdater) rebuildSource(selection catalog.Selection, times row.TimeRange) error {
+	unfinished := segment.Intersect(times, segment.From(u.snapshot.version.finalFloor))
+	if err := u.reader.addMissingFragments(unfinished); err != nil {
+		return err
+	}
+	if err := u.findModifiedBuckets(selection, unfinished, 0); err != nil {
+		return err
+	}
+	sourceDepth := u.chooseDepth()
+	for _, field := range selection.Fields {
+		depth, err := u.findRebuiltDays(field, times, sourceDepth)
+		if err != nil {
+			return err
+		}
+		err = u.visitBatches(field, func(batch row.TimeRange) error {
+			u.dirty = append(u.dirty[:0], batch)
+			u.input = append(u.input[:0], batch)
+			return cmp.Or(u.recomputeLevels(field, depth), u.ctx.Err())
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findRebuiltDays sets u.days to the days within times on which field has data or derived records, and returns their depth.
+func (u *rollupUpdater) findRebuiltDays(field row.FieldIndex, times row.TimeRange, sourceDepth uint8) (depth uint8, err error) {
+	rollups := u.snapshot.version.rollups
+	u.days = u.days[:0].AddWidened(u.modified, segment.Day)
+	u.days, err = u.reader.addChunkTimes(u.days, rollups.derived[segment.LevelDay], field, times)
+	if err != nil || times.Min >= u.snapshot.version.finalFloor {
+		return sourceDepth, err
+	}
+	var finalBytes int64
+	for _, stored := range rollups.finals {
+		if stored.Damaged() {
+			continue
+		}
+		_, chunks, err := u.reader.findChunks(stored, field, times)
+		if err != nil {
+			return 0, err
+		}
+		for _, chunk := range chunks {
+			u.days = u.days.Add(segment.Widen(segment.Intersect(chunk.Times, times), segment.Day))
+			finalBytes += chunk.Length
+		}
+	}
+	// The final files are the 10-minute level.
+	if finalBytes >= int64(finalBytesPerReading*u.store.shared.options.MinRollupRows*countBuckets(u.days, segment.Hour))/2 {
+		return uint8(segment.LevelHour), nil
+	}
+	return uint8(segment.LevelDay), nil
+}

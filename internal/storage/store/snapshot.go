@@ -1,0 +1,203 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+// Snapshot is the state of a store at one log index. It is safe for concurrent use.
+//
+// Its layers are the segments and then the memtables. A layer's rank is its index in that order, and for
+// equal series and timestamps the greater rank wins.
+type Snapshot struct {
+	store        *Store
+	version      *version
+	catalog      *catalog.Catalog
+	memtables    []memtableView
+	tombstones   []*segment.Tombstone // The pending ones of all layers, in log order.
+	floors       Floors
+	loggedFloors Floors
+	directions   Directions
+	cache        *cacheGeneration // Nil if the snapshot has no memtables.
+	seals        []sealRecord
+	// definitionStep precedes the definitions that the snapshot has no rows of.
+	definitionStep *definitionStep
+	// ordinal grows with the rows of a store. It affects speed only.
+	ordinal uint64
+
+	memtableArray [2]memtableView // Saves an allocation in the usual case.
+	mutex         sync.Mutex
+	readers       []*Reader
+	released      bool
+}
+
+// Snapshot returns the state after the last Apply. The caller must release it.
+func (s *Store) Snapshot() *Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	snapshot := s.newSnapshot(s.floors)
+	if s.cache == nil {
+		s.cache = newCacheGeneration(s.shared)
+	}
+	snapshot.cache, snapshot.seals, snapshot.memtables = s.cache, s.seals, snapshot.memtableArray[:0]
+	snapshot.definitionStep = s.definitionStep
+	for _, table := range s.frozen {
+		snapshot.addMemtable(table)
+	}
+	snapshot.addMemtable(s.active)
+	snapshot.ordinal = uint64(s.active.first)<<24 + uint64(s.active.rowCount)
+	return snapshot
+}
+
+// pinDurable returns the state that the segments hold. Its catalog has all of their series.
+func (s *Store) pinDurable() *Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	snapshot := s.newSnapshot(s.version.floors)
+	for _, table := range append(slices.Clip(s.frozen), s.active) {
+		for _, tombstone := range table.tombstones {
+			// After a repair, the segments can end within a memtable, and define series that follow its earlier drops.
+			if tombstone.Index > s.version.durable.Index && len(tombstone.Dropped) > 0 {
+				snapshot.catalog = tombstone.previousCatalog
+				return snapshot
+			}
+		}
+	}
+	return snapshot
+}
+
+// newSnapshot requires Store.mutex.
+func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
+	s.version.references++
+	s.snapshotCount++
+	// A received segment can lack data below a floor that this replica has not applied yet.
+	return &Snapshot{
+		store: s, version: s.version, catalog: s.catalog.Load(), tombstones: s.version.tombstones, directions: s.directions,
+		floors: Floors(floors.Raise(s.version.purgedFloors)), loggedFloors: Floors(floors),
+	}
+}
+
+func (s *Snapshot) addMemtable(table *memtable) {
+	s.memtables = append(s.memtables, table.view())
+	for _, tombstone := range table.tombstones {
+		if tombstone.Index > s.version.durable.Index {
+			s.tombstones = append(slices.Clip(s.tombstones), tombstone.Tombstone)
+		}
+	}
+}
+
+// findActiveView requires a snapshot with memtables.
+func (s *Snapshot) findActiveView() *memtableView { return &s.memtables[len(s.memtables)-1] }
+
+// locateSource returns the position of the source's newest row in the active memtable. Snapshots that differ
+// only in other sources have the same one, so they can share cached state in any order.
+func (s *Snapshot) locateSource(source row.SourceID) searchPosition {
+	active := s.findActiveView()
+	return searchPosition{first: active.table.first, rowCount: active.findNewestRow(source)}
+}
+
+// findNewestTimestamp returns an upper bound on the timestamps of all readings.
+func (s *Snapshot) findNewestTimestamp() int64 {
+	newest := s.version.newestTimestamp
+	for i := range s.memtables {
+		newest = max(newest, s.memtables[i].times.Max)
+	}
+	return newest
+}
+
+// isRecent reports whether a memtable or the newest segment overlaps times.
+func (s *Snapshot) isRecent(times row.TimeRange) bool {
+	for i := range s.memtables {
+		if s.memtables[i].times.Overlaps(times) {
+			return true
+		}
+	}
+	segments := s.version.segments
+	return len(segments) > 0 && segments[len(segments)-1].Times.Overlaps(times)
+}
+
+// Catalog returns the shard's catalog. It may define series that have no readings in the snapshot; see FindLaterSeries.
+func (s *Snapshot) Catalog() *catalog.Catalog { return s.catalog }
+
+// Floors returns the retention floors. Reads hide everything below them.
+func (s *Snapshot) Floors() Floors { return s.floors }
+
+// LoggedFloors returns the floors of the applied entries. After a forced recovery they can be lower than Floors.
+func (s *Snapshot) LoggedFloors() Floors { return s.loggedFloors }
+
+// DurableIndex returns the index through which the snapshot's segments cover the log.
+func (s *Snapshot) DurableIndex() topology.LogIndex { return s.version.durable.Index }
+
+// MinReadableIndex returns the least log index at which the snapshot can be read. A received segment may
+// already lack what a later deletion or retention floor hides. Until the replica has reached that entry, its
+// state is that of no prefix of the log.
+func (s *Snapshot) MinReadableIndex() topology.LogIndex { return s.version.purgedIndex }
+
+// PinSegments returns the snapshot's segments, by ascending first index. Installing them in that order gives
+// the state at the last one's last index. The caller must release each.
+func (s *Snapshot) PinSegments() []*PinnedSegment {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	pinned := make([]*PinnedSegment, len(s.version.segments))
+	for rank, stored := range sortByFirst(s.version.segments) {
+		pinned[rank] = s.store.pinSegment(stored)
+	}
+	return pinned
+}
+
+// PinRollups returns the snapshot's final rollup files, by ascending days. They must be installed before the
+// segments. The caller must release each.
+func (s *Snapshot) PinRollups() ([]*PinnedSegment, error) {
+	// The list precedes the check, because a file can become damaged at any moment.
+	intact := slices.DeleteFunc(slices.Clone(s.version.rollups.finals), (*storedRollup).Damaged)
+	if timestamp, isMissing := s.version.findMissingFinal(); isMissing {
+		return nil, s.store.reportMissingRollups(timestamp)
+	}
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	var pinned []*PinnedSegment
+	for _, stored := range intact {
+		pinned = append(pinned, s.store.pinRollup(stored))
+	}
+	return pinned, nil
+}
+
+// NewReader returns a reader for one goroutine. It is valid until Release, which recycles its memory.
+func (s *Snapshot) NewReader() *Reader {
+	reader := readers.Get().(*Reader)
+	reader.snapshot = s
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.readers = append(s.readers, reader)
+	return reader
+}
+
+// Release ends the use of the snapshot and of its readers. Further calls do nothing.
+func (s *Snapshot) Release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.released {
+		return
+	}
+	for _, reader := range s.readers {
+		reader.detach()
+		s.store.shared.recycleReader(reader)
+	}
+	s.readers, s.released = nil, true
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	s.store.snapshotCount--
+	s.store.releaseVersion(s.version)
+}
+
+// HasSnapshots reports whether a snapshot has not been released yet. Close would make its reads fail.
+func (s *Store) HasSnapshots() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.snapshotCount > 0
+}

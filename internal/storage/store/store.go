@@ -1,0 +1,202 @@
+// Package store holds one shard's readings: a memtable over the applied log entries, and the segments that
+// a manifest lists. docs/storage.md explains the design.
+//
+// A Store starts no goroutines and is deterministic. Apply, Seal and ReserveSeries are called by one goroutine
+// at a time. Flush, Merge, Compact, Scrub, Install, the download methods, FindBatchOnDisk, FindOmittedRows and the methods of
+// Reader do I/O. All other methods only take a mutex that is never held during I/O.
+package store
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/cache"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+)
+
+// ErrCorruption is wrapped by every error that damaged or missing data causes.
+var ErrCorruption = segment.ErrCorruption
+
+// Position identifies a log entry and the membership in force at it.
+type Position = segment.Position
+
+// IndexRange is the closed interval of log indexes that a segment covers.
+type IndexRange struct{ First, Last topology.LogIndex }
+
+// Store is the state of one replica of a shard.
+type Store struct {
+	fileSystem vfs.FS
+	directory  string
+	shared     *Shared
+	// catalog changes under catalogState.mutex. A change that drops series also holds Store.mutex.
+	catalog      atomic.Pointer[catalog.Catalog]
+	batchFilters *cache.Cache[int64, *tickFilter] // By tick.
+
+	// The locks are taken in the order of their declaration.
+	mergeMutex   sync.Mutex
+	flushMutex   sync.Mutex // Held by Flush and Install, which consume frozen memtables.
+	scrub        scrubState
+	manifest     manifestState
+	catalogState catalogState
+
+	rollupTerm rollupTermState
+
+	// hasDamagedRollups requests a Merge, after a read has found a damaged derived rollup file.
+	hasDamagedRollups atomic.Bool
+	hasMergedLast     bool // The last job under mergeMutex did no work on the rollups.
+	reclaimCursor     int  // Under mergeMutex: the number of failures of reclaimSpace.
+
+	mutex          sync.Mutex
+	active         *memtable
+	frozen         []*memtable // Oldest first, and all newer than version.durable. Never modified in place.
+	version        *version
+	floors         segment.Floors   // In force at the last applied entry.
+	directions     Directions       // Likewise.
+	cache          *cacheGeneration // Nil until the next snapshot.
+	definitionStep *definitionStep  // The last one whose rows snapshots see.
+	seals          []sealRecord     // Oldest first. Never modified in place.
+	lastFileNumber uint64
+	files          map[uint64]*segment.File // By number: every file on disk, also those that only snapshots and pins use.
+	obsolete       []*storedFile            // Unreferenced, and still on disk.
+	partial        partialDownload
+	snapshotCount  int // Of unreleased snapshots.
+
+	// lostSegments holds, by file name, the manifest's entries for the segments that Open could not use. It is immutable.
+	lostSegments map[string]segment.Result
+}
+
+// Seal freezes what was applied since the last seal as a pending segment that ends at last, even if it is
+// empty. It does nothing if last.Index is already sealed.
+func (s *Store) Seal(last Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	table := s.active
+	if last.Index < table.first {
+		return
+	}
+	last.Membership = slices.Clone(last.Membership)
+	table.last, table.endMark, table.floors = last, s.catalog.Load().Mark(), s.floors
+	table.directions = s.directions
+	s.frozen = append(slices.Clip(s.frozen), table)
+	s.recordSeal(table)
+	s.active = newMemtable(last.Index+1, table.endMark)
+}
+
+// MemtableBytes returns the memory that the entries since the last seal occupy.
+func (s *Store) MemtableBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.active.sizeBytes
+}
+
+// FrozenBytes returns the memory of the sealed memtables that await Flush.
+func (s *Store) FrozenBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sumFrozenBytes()
+}
+
+func (s *Store) sumFrozenBytes() (total int64) {
+	for _, table := range s.frozen {
+		total += table.sizeBytes
+	}
+	return total
+}
+
+// FrozenCount returns the number of sealed memtables that await Flush.
+func (s *Store) FrozenCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.frozen)
+}
+
+// Durable returns the position through which the manifest covers the log. Its membership must not be modified.
+func (s *Store) Durable() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version.durable
+}
+
+// DamagedRanges returns the log ranges of the segments in which corruption was found and that intact ones
+// do not cover yet. Where an intact segment covers the start of such a range, only the rest is returned.
+func (s *Store) DamagedRanges() []IndexRange {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var ranges []IndexRange
+	for _, stored := range s.version.segments {
+		if stored.Damaged() {
+			first := findUncoveredIndex(s.version.segments, stored)
+			ranges = append(ranges, IndexRange{First: min(first, stored.Last.Index), Last: stored.Last.Index})
+		}
+	}
+	return ranges
+}
+
+// NeedsRepair reports whether the store lacks data that only a peer can supply.
+func (s *Store) NeedsRepair() bool {
+	_, lacksRollups := s.FindMissingRollups()
+	return lacksRollups || len(s.DamagedRanges()) > 0
+}
+
+// Stats describes the size of a store.
+type Stats struct {
+	SegmentCount, FrozenCount, SeriesCount int
+	// WidestLabel is the label with the most values.
+	WidestLabel                              catalog.Cardinality
+	SegmentBytes, MemtableBytes, FrozenBytes int64
+	// StoredReadings counts the readings in segments. One that several segments hold counts once for each.
+	StoredReadings  int64
+	RollupFileCount int
+	RollupBytes     int64
+}
+
+// Stats returns the current sizes.
+func (s *Store) Stats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Stats{
+		SegmentCount:    len(s.version.segments),
+		FrozenCount:     len(s.frozen),
+		WidestLabel:     s.catalog.Load().FindWidestLabel(),
+		SeriesCount:     s.catalog.Load().SeriesCount(),
+		SegmentBytes:    s.version.sizeBytes,
+		MemtableBytes:   s.active.sizeBytes,
+		FrozenBytes:     s.sumFrozenBytes(),
+		StoredReadings:  s.version.readingCount,
+		RollupFileCount: len(s.version.files) - len(s.version.segments),
+		RollupBytes:     s.version.rollupBytes,
+	}
+}
+
+// MeasureFiles returns the total size of the segments and rollup files, and the size of the largest.
+func (s *Store) MeasureFiles() (totalBytes, largestBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version.sizeBytes + s.version.rollupBytes, s.version.largestFileBytes
+}
+
+// Close releases the file descriptors. It flushes nothing. Background calls must have returned.
+// Snapshots and pinned segments then fail where they need a file.
+func (s *Store) Close() {
+	s.catalogState.mutex.Lock()
+	s.catalogState.isClosed = true
+	s.setDropIndex(0)
+	s.chargeCatalog()
+	s.catalogState.mutex.Unlock()
+
+	s.mutex.Lock()
+	files := slices.Collect(maps.Values(s.files))
+	s.mutex.Unlock()
+	for _, file := range files {
+		file.Retire()
+	}
+}
+
+// activeLast stands for the last index of the active memtable, which no tombstone outside it follows.
+const activeLast = math.MaxUint64

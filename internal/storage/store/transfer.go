@@ -1,0 +1,163 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+// The first byte of a descriptor.
+const (
+	segmentDescriptor = 1
+	rollupDescriptor  = 2
+)
+
+// FileInfo identifies a file by its content.
+type FileInfo struct {
+	Size int64
+	Hash [16]byte // XXH3-128.
+}
+
+// Descriptor identifies a segment or a final rollup file between replicas. The latter has a First of 0, and
+// its log index in Last.
+type Descriptor struct {
+	First topology.LogIndex
+	Last  Position
+	Files []FileInfo // Always one in this format version.
+	// FlushSeconds is the Unix time at which the segment's newest entries were flushed.
+	FlushSeconds int64
+	Days         row.TimeRange // Of a rollup file.
+}
+
+// IsRollup reports whether d describes a final rollup file.
+func (d Descriptor) IsRollup() bool { return d.First == 0 }
+
+// Key returns two numbers that identify the file among those of one replica.
+func (d Descriptor) Key() [2]uint64 {
+	if d.IsRollup() {
+		return [2]uint64{0, binary.LittleEndian.Uint64(d.Files[0].Hash[:])}
+	}
+	return [2]uint64{uint64(d.First), uint64(d.Last.Index)}
+}
+
+// Bytes returns the total size of the files.
+func (d Descriptor) Bytes() (total int64) {
+	for _, file := range d.Files {
+		total += file.Size
+	}
+	return total
+}
+
+// Encode appends the encoding of d to dst.
+func (d Descriptor) Encode(dst []byte) []byte {
+	if d.IsRollup() {
+		dst = segment.AppendTimeRange(append(dst, rollupDescriptor), d.Days)
+	} else {
+		dst = binary.AppendUvarint(append(dst, segmentDescriptor), uint64(d.First))
+	}
+	dst = d.Last.Append(dst)
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, d.FlushSeconds), uint64(len(d.Files)))
+	for _, file := range d.Files {
+		dst = append(binary.AppendUvarint(dst, uint64(file.Size)), file.Hash[:]...)
+	}
+	return dst
+}
+
+// DecodeDescriptor decodes exactly what Descriptor.Encode appended.
+func DecodeDescriptor(encoded []byte) (Descriptor, error) {
+	parser := segment.NewParser(encoded)
+	var descriptor Descriptor
+	switch kind := parser.Uvarint(); kind {
+	case segmentDescriptor:
+		descriptor.First = parser.LogIndex()
+	case rollupDescriptor:
+		descriptor.Days = parser.TimeRange()
+	default:
+		return Descriptor{}, fmt.Errorf("segment descriptor: %w %d, expected at most %d", segment.ErrUnsupportedVersion, kind, rollupDescriptor)
+	}
+	descriptor.Last = parser.Position()
+	descriptor.FlushSeconds = parser.Varint()
+	for range parser.Bounded(1) {
+		file := FileInfo{Size: parser.Bounded(maxSegmentFileBytes)}
+		copy(file.Hash[:], parser.Fixed(len(file.Hash)))
+		descriptor.Files = append(descriptor.Files, file)
+	}
+	return descriptor, parser.Finish("segment descriptor")
+}
+
+// PinnedSegment keeps a segment or a final rollup file readable while merges replace it.
+type PinnedSegment struct {
+	store      *Store
+	stored     *storedFile
+	descriptor Descriptor
+}
+
+// PinSegment returns the intact segment that covers index and reaches furthest, or nil.
+func (s *Store) PinSegment(index topology.LogIndex) *PinnedSegment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for rank := len(s.version.segments) - 1; rank >= 0 && s.version.segments[rank].Last.Index >= index; rank-- {
+		if stored := s.version.segments[rank]; stored.First <= index && !stored.Damaged() {
+			return s.pinSegment(stored)
+		}
+	}
+	return nil
+}
+
+// PinRollups returns the intact final rollup file that covers timestamp and reaches furthest, or nil.
+func (s *Store) PinRollups(timestamp int64) *PinnedSegment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if stored := s.version.rollups.findFinal(timestamp); stored != nil {
+		return s.pinRollup(stored)
+	}
+	return nil
+}
+
+// pinSegment requires Store.mutex.
+func (s *Store) pinSegment(stored *storedSegment) *PinnedSegment {
+	return s.pinFile(&stored.storedFile, Descriptor{First: stored.First, Last: stored.Last, FlushSeconds: stored.flushSeconds})
+}
+
+// pinRollup requires Store.mutex.
+func (s *Store) pinRollup(stored *storedRollup) *PinnedSegment {
+	return s.pinFile(&stored.storedFile, Descriptor{Last: Position{Index: stored.info.Index}, Days: stored.info.Days})
+}
+
+func (s *Store) pinFile(stored *storedFile, descriptor Descriptor) *PinnedSegment {
+	stored.references++
+	descriptor.Files = []FileInfo{{Size: stored.Size, Hash: stored.hash}}
+	return &PinnedSegment{store: s, stored: stored, descriptor: descriptor}
+}
+
+// Descriptor describes the file. The result must not be modified.
+func (p *PinnedSegment) Descriptor() Descriptor { return p.descriptor }
+
+// CheckDamage returns an ErrCorruption if a read of the file has found damage.
+func (p *PinnedSegment) CheckDamage() error {
+	if p.stored.Damaged() {
+		return p.stored.ReportCorruption(errors.New("it awaits a repair from another replica; see sensorlog status"))
+	}
+	return nil
+}
+
+// ReadFile copies verified bytes of a file from offset to dst, and returns their number. That is less than
+// len(dst) only at the end of the file, which is no error. It is safe for concurrent use.
+func (p *PinnedSegment) ReadFile(file int, offset int64, dst []byte) (int, error) {
+	if file != 0 {
+		return 0, fmt.Errorf("file index %d is out of range: the segment has one file", file)
+	}
+	return p.stored.ReadVerified(dst, offset)
+}
+
+// Release unpins the segment. Further calls do nothing.
+func (p *PinnedSegment) Release() {
+	if p.store != nil {
+		p.store.unpinFile(p.stored)
+		p.store = nil
+	}
+}

@@ -1,0 +1,127 @@
+package importer
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+)
+
+const checkpointVersion = 1
+
+// checkpoint is the state of an unfinished import. Batch IDs derive from ImportID, so
+// a resumed import cannot apply a batch twice, and the next import, with a new ID, takes effect.
+type checkpoint struct {
+	Version  int    `json:"version"`
+	ImportID string `json:"import_id"`
+	// AcknowledgedCount is the number of leading blocks that need not be sent again.
+	AcknowledgedCount int `json:"acknowledged_count"`
+	// Corrections is the result of findCorrections. It changes the batches, so only refreshCorrections adds to it.
+	Corrections []uint64 `json:"corrections,omitempty"`
+	// IsRestart means that the import is to overwrite corrections.
+	IsRestart bool `json:"is_restart,omitempty"`
+	// Completions holds the receipts to save once the import has completed, by file index.
+	Completions map[int]string `json:"completions,omitempty"`
+	// LastCompletedLines holds repetition.lastCompletedLine of each file at the start of the import.
+	LastCompletedLines []int64 `json:"last_completed_lines,omitempty"`
+
+	path string // Empty if the import cannot resume.
+}
+
+func hashExecutable() (uint64, error) {
+	path, err := os.Executable()
+	if err != nil {
+		return 0, err
+	}
+	content, err := os.ReadFile(path)
+	return xxh3.Hash(content), err
+}
+
+// identifyImport hashes everything that determines the blocks and their destination.
+// It returns "" if an input is a pipe.
+func identifyImport(config *Config, files []*file) (string, error) {
+	// Another build may cut other blocks. Its content identifies it, since `go build` touches an unchanged executable.
+	executableHash, err := hashExecutable()
+	identity := []any{config.ClusterID, config.Options, executableHash}
+	var paths []string
+	for _, current := range files {
+		if current.input.path == "-" || current.input.isPipe {
+			return "", nil
+		}
+		paths = append(paths, current.input.path)
+	}
+	for _, path := range paths {
+		info, statErr := os.Stat(path)
+		absolute, pathErr := filepath.Abs(path)
+		if err = errors.Join(err, statErr, pathErr); err != nil {
+			return "", err
+		}
+		identity = append(identity, absolute, info.Size(), info.ModTime().UnixNano())
+	}
+	encoded, err := json.Marshal(identity)
+	return fmt.Sprintf("%x", xxh3.Hash128(encoded).Bytes()), err
+}
+
+// openCheckpoint returns the checkpoint of an interrupted import of the same files, or an unsaved new one.
+func openCheckpoint(config *Config, files []*file) (state *checkpoint, isResumed bool, err error) {
+	state = &checkpoint{Version: checkpointVersion, ImportID: rand.Text(), IsRestart: config.Restart}
+	identity, err := identifyImport(config, files)
+	if err != nil || identity == "" {
+		return state, false, err
+	}
+	state.path = filepath.Join(config.StateDirectory, identity+".json")
+	encoded, err := os.ReadFile(state.path)
+	if errors.Is(err, fs.ErrNotExist) || config.Restart {
+		return state, false, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(encoded, state)
+	}
+	if err == nil && state.Version != checkpointVersion {
+		err = fmt.Errorf("the version is %d, expected %d", state.Version, checkpointVersion)
+	}
+	if err != nil {
+		return nil, false, fmt.Errorf("%s: %w; give --restart to import from the start", state.path, err)
+	}
+	return state, true, nil
+}
+
+// create saves a new checkpoint.
+func (c *checkpoint) create() error {
+	if c.path == "" {
+		return nil
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(c.path), 0o700), c.save()); err != nil {
+		return fmt.Errorf("--state-directory: %w", err)
+	}
+	return nil
+}
+
+func (c *checkpoint) save() error {
+	if c.path == "" {
+		return nil
+	}
+	encoded, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(vfs.OS, c.path, encoded)
+}
+
+// remove is durable, because a checkpoint that reappeared would turn the next import into a no-op.
+func (c *checkpoint) remove() error {
+	if c.path == "" {
+		return nil
+	}
+	if err := os.Remove(c.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return vfs.OS.SyncDirectory(filepath.Dir(c.path))
+}
