@@ -108,7 +108,7 @@ func TestRenamedFailedFileStoresOnlyTheRefusedRows(t *testing.T) {
 }
 
 func TestRenamedFailedFileOmitsThePartsThatWereStored(t *testing.T) {
-	proxy, engine, config := startFaultyProxy(t, nil)
+	proxy, engine, config := startFaultyProxy(t)
 	proxy.limitBodies(unlimitedBytes)
 	config.SpoolDirectory = t.TempDir()
 	first, ctx := startClient(t, config)

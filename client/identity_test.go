@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -275,29 +273,6 @@ func TestClientThatStartedWithoutAMajorityKeepsItsCluster(t *testing.T) {
 	first.setHandler(own)
 	requireNoError(t, receipt.Wait(ctx))
 	requireReadings(t, &own.engine, expected)
-}
-
-// Release 0.4.0 refuses the version of the request before it compares the cluster, and sends no header.
-func TestClientFollowsARestoreByAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	address := startReusableAddress(t, newNamedCluster("own", ""))
-	client, ctx := startClient(t, Config{URLs: []string{address.url}})
-	requireNoError(t, client.Write(ctx, buildBatch(t, nil, 1, 1, 1)))
-	engine := &ingesttest.Engine{}
-	restored := &fakeCluster{}
-	restored.replace(ingest.Config{ClusterID: "restored", Engine: engine, ShardCount: 1, Format: new(topology.ClusterFormat)})
-	address.setHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body) // A cut body fails to decode.
-		if bytes.HasPrefix(body, []byte("SLW\x02")) {
-			http.Error(response, `{"code": "invalid", "message": "expected a binary write message of version 1"}`, http.StatusBadRequest)
-			return
-		}
-		request.Body = io.NopCloser(bytes.NewReader(body))
-		restored.ServeHTTP(response, request)
-	}))
-	expected := readings{}
-	requireNoError(t, client.Write(ctx, buildBatch(t, expected, 1, 2, 2)))
-	requireReadings(t, engine, expected)
 }
 
 func TestFailedSaveOfTheClusterIsRepeated(t *testing.T) {

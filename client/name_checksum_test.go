@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 )
@@ -47,25 +46,6 @@ func TestRowsKeepTheirSeriesAfterUnnoticedRollback(t *testing.T) {
 	client, _ := startClient(t, config)
 	checkWriteAfterRollback(t, engine, config, client)
 	requireNumberedRows(t, engine, client)
-}
-
-func TestClientSendsNameChecksumsOnceTheClusterIsUpgraded(t *testing.T) {
-	for _, turbineCount := range []int{10, 1} { // With and without cached IDs for every shard.
-		engine := &ingesttest.Engine{}
-		format := new(topology.ClusterFormat)
-		format.Raise(topology.Format3)
-		cluster := &fakeCluster{}
-		cluster.replace(ingest.Config{Engine: engine, ShardCount: 4, Format: format})
-		config := Config{URLs: []string{startServer(t, cluster.ServeHTTP)}}
-		client, ctx := startClient(t, config)
-		requireNoError(t, client.Write(ctx, buildBatch(t, nil, turbineCount, 1, 1)))
-		if client.cluster.session.Load().sendsNameChecksums() {
-			t.Fatal("the client sends version 2 to a cluster that may have nodes of 0.4.0")
-		}
-		format.Raise(topology.Format4)
-		checkWriteAfterRollback(t, engine, config, client)
-		requireNumberedRows(t, engine, client)
-	}
 }
 
 func TestRequestsOfVersion1KeepTheirSeriesAfterUnnoticedRollback(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 )
@@ -88,10 +87,10 @@ func (p *faultyProxy) releaseDelayed() {
 	p.delayed = nil
 }
 
-func startFaultyProxy(t *testing.T, format *topology.ClusterFormat) (*faultyProxy, *ingesttest.Engine, Config) {
+func startFaultyProxy(t *testing.T) (*faultyProxy, *ingesttest.Engine, Config) {
 	engine := &ingesttest.Engine{}
 	cluster := &fakeCluster{}
-	cluster.replace(ingest.Config{Engine: engine, ShardCount: 4, Format: format})
+	cluster.replace(ingest.Config{Engine: engine, ShardCount: 4})
 	proxy := &faultyProxy{cluster: cluster}
 	return proxy, engine, Config{URLs: []string{startServer(t, proxy.ServeHTTP)}}
 }
@@ -106,7 +105,7 @@ func requireStatus(t *testing.T, err error, expected int) {
 }
 
 func TestDelayedAttemptOfAFailedBatchHasNoEffect(t *testing.T) {
-	proxy, engine, config := startFaultyProxy(t, nil)
+	proxy, engine, config := startFaultyProxy(t)
 	client, ctx := startClient(t, config)
 	proxy.limitBodies(1000, delayRequest)
 	failed := buildBatch(t, nil, 500, 1, 1)
@@ -127,7 +126,7 @@ func TestDelayedAttemptOfAFailedBatchHasNoEffect(t *testing.T) {
 }
 
 func TestAppliedBatchSucceedsAlthoughItsRetryIsTooLarge(t *testing.T) {
-	proxy, engine, config := startFaultyProxy(t, nil)
+	proxy, engine, config := startFaultyProxy(t)
 	client, ctx := startClient(t, config)
 	proxy.limitBodies(2*minSplitBytes, dropResponse)
 	expected := readings{}
@@ -136,24 +135,21 @@ func TestAppliedBatchSucceedsAlthoughItsRetryIsTooLarge(t *testing.T) {
 }
 
 func TestRefusalDoesNotEndABatchWithAnUnknownAttempt(t *testing.T) {
-	oldFormat := new(topology.ClusterFormat)
-	oldFormat.Raise(topology.Format3)
-	for status, format := range map[proxyAction]*topology.ClusterFormat{http.StatusUnauthorized: nil, http.StatusRequestEntityTooLarge: oldFormat} {
-		proxy, engine, config := startFaultyProxy(t, format)
-		client, ctx := startClient(t, config)
-		proxy.limitBodies(unlimitedBytes, status)
-		requireStatus(t, client.Write(ctx, buildBatch(t, nil, 1, 0, 1)), int(status))
-		proxy.limitBodies(unlimitedBytes, delayRequest, status, status)
-		expected := readings{}
-		requireNoError(t, client.Write(ctx, buildBatch(t, expected, 1, 1, 1)))
-		requireReadings(t, engine, expected)
-	}
+	const status = http.StatusUnauthorized
+	proxy, engine, config := startFaultyProxy(t)
+	client, ctx := startClient(t, config)
+	proxy.limitBodies(unlimitedBytes, status)
+	requireStatus(t, client.Write(ctx, buildBatch(t, nil, 1, 0, 1)), status)
+	proxy.limitBodies(unlimitedBytes, delayRequest, status, status)
+	expected := readings{}
+	requireNoError(t, client.Write(ctx, buildBatch(t, expected, 1, 1, 1)))
+	requireReadings(t, engine, expected)
 }
 
 // A second client repeats the batches under other limits, as a resumed import does.
 func TestDividedBatchesApplyOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(6) {
-		proxy, engine, config := startFaultyProxy(t, nil)
+		proxy, engine, config := startFaultyProxy(t)
 		config.SplitLargeBatches = true
 		random := rand.New(rand.NewPCG(seed, 0))
 		expected := readings{}
@@ -193,7 +189,7 @@ func TestDividedBatchesApplyOnceAndInOrder(t *testing.T) {
 }
 
 func TestStopOnFailureSendsNoLaterBatch(t *testing.T) {
-	proxy, engine, config := startFaultyProxy(t, nil)
+	proxy, engine, config := startFaultyProxy(t)
 	config.StopOnFailure, config.MaxInFlight = true, 2
 	var isQueued atomic.Bool
 	proxy.setPolicy(func(bodyBytes int) proxyAction {
@@ -224,7 +220,7 @@ func TestStopOnFailureSendsNoLaterBatch(t *testing.T) {
 }
 
 func TestRequestThatIsTooLargeIsDividedByShard(t *testing.T) {
-	proxy, engine, config := startFaultyProxy(t, nil)
+	proxy, engine, config := startFaultyProxy(t)
 	client, ctx := startClient(t, config)
 	expected := readings{}
 	batch := buildBatch(t, expected, 400, 1, 1)

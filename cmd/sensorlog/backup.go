@@ -71,11 +71,6 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	}
 	defer unlock()
 	result, err := c.createBackup(ctx, directory, status)
-	if err != nil && status.FormatVersion < topology.NewestFormat { // The nodes refuse a backup that began before the end of an upgrade.
-		if current, statusErr := c.fetchStatus(ctx); statusErr == nil && current.ClusterID == status.ClusterID && current.FormatVersion > status.FormatVersion {
-			result, err = c.createBackup(ctx, directory, current)
-		}
-	}
 	if err != nil {
 		return fmt.Errorf("no backup was added; the next attempt reuses the copied files: %w", err)
 	}
@@ -102,9 +97,9 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	return directory.Create(ctx, backup.Options{
 		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
-		RequiresTokens:    status.RequiresTokens || status.FormatVersion < topology.Format4 && (c.Token != "" || c.TLSDir != ""), // An earlier release does not tell.
+		RequiresTokens:    status.RequiresTokens,
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
-		FormatVersion: status.FormatVersion, HasCompleteOmissions: status.HasCompleteOmissions, OriginIDs: status.OriginIDs,
+		HasCompleteOmissions: status.HasCompleteOmissions, OriginIDs: status.OriginIDs,
 		RebuildDirectory: func(ctx context.Context) error {
 			return c.callAdmin(ctx, http.MethodPost, "/api/v1/directory/rebuild", directoryTimeout, new(json.RawMessage))
 		},
@@ -121,9 +116,7 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 			if status.LocalityKey != "" {
 				form.Set("locality_key", status.LocalityKey)
 			}
-			if status.FormatVersion >= topology.Format5 { // An earlier release refuses the parameter.
-				form.Set("format_version", fmt.Sprint(int(topology.NewestFormat)))
-			}
+			form.Set("format_version", fmt.Sprint(int(topology.NewestFormat)))
 			if upload != nil {
 				form.Set("upload", string(upload))
 			}

@@ -15,7 +15,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 type statusCommand struct {
@@ -36,9 +35,6 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	for {
 		status, err := c.fetchStatus(ctx)
 		if err == nil {
-			if status.Health == "" { // The node runs the previous release.
-				status.Diagnose()
-			}
 			err = c.checkHealth(status)
 			if err == nil || !time.Now().Before(deadline) {
 				return errors.Join(c.printStatus(status), err)
@@ -96,7 +92,7 @@ func describeFormat(status metadata.Status) string {
 			awaitedNames = append(awaitedNames, node.Name)
 		}
 	}
-	description := fmt.Sprintf("Format version %d", max(status.FormatVersion, topology.Format1))
+	description := fmt.Sprintf("Format version %d", status.FormatVersion)
 	if isUpgrading && len(awaitedNames) > 0 {
 		description += "; it is raised once these nodes run the new release: " + formatList(awaitedNames)
 	}

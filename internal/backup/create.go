@@ -37,8 +37,6 @@ type Options struct {
 	ShardKey       string
 	LocalityKey    string
 	RequiresTokens bool
-	// FormatVersion is the cluster's.
-	FormatVersion topology.FormatVersion
 	// HasCompleteOmissions is that of Manifest.
 	HasCompleteOmissions bool
 	// OriginIDs is that of Manifest.
@@ -79,12 +77,9 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 		return Result{}, err
 	}
 	manifest := &Manifest{
-		Version: selectVersion(options.LocalityKey), ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
+		Version: manifestVersion, ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
 		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, RequiresTokens: options.RequiresTokens, Shards: make([]Shard, options.ShardCount),
 		HasCompleteOmissions: options.HasCompleteOmissions, OriginIDs: options.OriginIDs,
-	}
-	if options.FormatVersion >= topology.Format4 {
-		manifest.Version = format4Version
 	}
 	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))
 	copiedBytes, err := d.copyShards(ctx, options, manifest.Shards)
@@ -157,9 +152,9 @@ func (d Directory) copyShards(ctx context.Context, options Options, shards []Sha
 }
 
 // areDestinationsKept reports whether every rebuild so far has kept the shard and the generation of each turbine that shards hold.
-// From format version 4 on, a shard records even its deleted turbines, and only a forced recovery loses that record or a rebuild's.
+// A shard records even its deleted turbines, and only a forced recovery loses that record or a rebuild's.
 func (o Options) areDestinationsKept(ctx context.Context, shards []Shard) bool {
-	if o.FormatVersion < topology.Format4 || slices.ContainsFunc(shards, func(shard Shard) bool { return shard.KeptShardEpoch == nil }) {
+	if slices.ContainsFunc(shards, func(shard Shard) bool { return shard.KeptShardEpoch == nil }) {
 		return false
 	}
 	for range maxAttemptCount {

@@ -46,6 +46,8 @@ func TestBackupHasOneCompleteRebuildOnAllShards(t *testing.T) {
 				OpenStream: func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error) {
 					return engines[shard].buildOptions(nil).OpenStream(ctx, shard, present, attempt)
 				},
+				// Both shards have had a forced recovery, so a rebuild may have moved turbines.
+				FetchShardEpochs: func(context.Context) ([]uint32, error) { return []uint32{9, 9}, nil },
 				RebuildDirectory: func(context.Context) error {
 					for _, engine := range engines {
 						engine.recordRebuild(2)
@@ -65,20 +67,18 @@ func TestBackupHasOneCompleteRebuildOnAllShards(t *testing.T) {
 
 func TestBackupFinishesWhileTheDirectoryIsRebuiltRepeatedly(t *testing.T) {
 	for _, test := range []struct {
-		name   string
-		format topology.FormatVersion
+		name string
 		// The first shard is copied in copiedEpoch, has the directory's check of checkedEpoch, and is in finalEpoch afterwards.
 		copiedEpoch, checkedEpoch, finalEpoch uint32
 		failedFetchCount                      int
 		isAccepted                            bool
 	}{
-		{name: "no forced recovery", format: topology.Format4, isAccepted: true},
-		{name: "an election delays the epochs", format: topology.Format5, failedFetchCount: 2, isAccepted: true},
-		{name: "a checked forced recovery", format: topology.Format5, copiedEpoch: 9, checkedEpoch: 9, finalEpoch: 9, isAccepted: true},
-		{name: "an unchecked forced recovery", format: topology.Format5, copiedEpoch: 9, checkedEpoch: 4, finalEpoch: 9},
-		{name: "a forced recovery after the copy", format: topology.Format5, finalEpoch: 9},
-		{name: "the epochs stay unknown", format: topology.Format5, failedFetchCount: maxRoundCount * maxAttemptCount},
-		{name: "deleted turbines are not recorded", format: topology.Format3},
+		{name: "no forced recovery", isAccepted: true},
+		{name: "an election delays the epochs", failedFetchCount: 2, isAccepted: true},
+		{name: "a checked forced recovery", copiedEpoch: 9, checkedEpoch: 9, finalEpoch: 9, isAccepted: true},
+		{name: "an unchecked forced recovery", copiedEpoch: 9, checkedEpoch: 4, finalEpoch: 9},
+		{name: "a forced recovery after the copy", finalEpoch: 9},
+		{name: "the epochs stay unknown", failedFetchCount: maxRoundCount * maxAttemptCount},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			engines := []*testEngine{newTestEngine(t), newTestEngine(t)}
@@ -87,7 +87,7 @@ func TestBackupFinishesWhileTheDirectoryIsRebuiltRepeatedly(t *testing.T) {
 			var copyCount, fetchCount int
 			directory := newDirectory(memfs.New())
 			_, err := directory.Create(t.Context(), Options{
-				ShardCount: len(engines), FormatVersion: test.format, OnShardDone: func() {},
+				ShardCount: len(engines), OnShardDone: func() {},
 				OpenStream: func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error) {
 					// One rebuild has ended before each copy, and the next has begun.
 					copyCount++

@@ -18,12 +18,11 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
-// format4Version is the version of a backup of a cluster at format version 4. An earlier release must not restore it:
-// it would take canceled batch IDs for applied ones.
-const format4Version = 3
+// manifestVersion is the version that Create writes.
+const manifestVersion = 3
 
-// selectVersion returns the format version of any other manifest. A release that ignores the locality key must not restore such a backup.
-func selectVersion(localityKey string) int {
+// selectLegacyVersion returns the version of a manifest that a release before 0.5.0 wrote.
+func selectLegacyVersion(localityKey string) int {
 	if localityKey == "" {
 		return 1
 	}
@@ -152,9 +151,9 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	if err := json.Unmarshal(document, m); err != nil {
 		return nil, err
 	}
-	if m.Version != selectVersion(m.LocalityKey) && m.Version != format4Version || len(m.Shards) == 0 {
+	if m.Version != selectLegacyVersion(m.LocalityKey) && m.Version != manifestVersion || len(m.Shards) == 0 {
 		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d or %d",
-			m.Version, len(m.Shards), selectVersion(m.LocalityKey), format4Version)
+			m.Version, len(m.Shards), selectLegacyVersion(m.LocalityKey), manifestVersion)
 	}
 	for id, shard := range m.Shards {
 		if err := shard.validate(); err != nil {

@@ -27,7 +27,6 @@ type batch struct {
 	hasID          bool
 	retentionFloor int64
 	requiredFloor  int64 // See row.Omissions.
-	lastTimestamp  int64 // The argument of the last checkTimestamp, for followEarlierRules.
 	readingCount   int
 	// fragmentCount is the number of rows that may share their source and timestamp with others.
 	fragmentCount int
@@ -88,7 +87,6 @@ var (
 // checkTimestamp accounts for the timestamp of an otherwise valid row. A refused
 // row counts too, so that retries agree on key.MaxTimestamp when the floor moves.
 func (b *batch) checkTimestamp(timestamp int64) *lineProblem {
-	b.lastTimestamp = timestamp
 	b.key.MaxTimestamp = max(b.key.MaxTimestamp, timestamp)
 	if timestamp < b.retentionFloor {
 		b.requiredFloor = max(b.requiredFloor, timestamp+1)

@@ -8,7 +8,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -16,7 +15,7 @@ import (
 // Cluster describes the cluster to clients of WriteBinary.
 func (w *Writer) Cluster() binarywrite.Cluster {
 	return binarywrite.Cluster{
-		ID: w.config.ClusterID, RestoredFrom: w.config.RestoredFrom, Layout: w.layout, HasNameChecksums: w.config.Format.Allows(topology.Format4),
+		ID: w.config.ClusterID, RestoredFrom: w.config.RestoredFrom, Layout: w.layout, HasNameChecksums: true,
 	}
 }
 
@@ -104,7 +103,7 @@ func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 		start := len(commands)
 		header := row.BatchHeader{
 			Key: part.DeriveBatchKey(b.key), HasID: true, HasNamedRows: summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch,
-			HasCompleteOmissions: b.hasCompleteOmissions(),
+			HasCompleteOmissions: true,
 		}
 		commands = append(row.AppendBatchHeader(commands, header), part.Rows...)
 		b.binaryParts = append(b.binaryParts, binaryPart{

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -29,7 +28,7 @@ func (b *batch) copyUnroutedRows(request *binarywrite.Request) (row.Fingerprints
 	if len(request.UnroutedRows) == 0 {
 		return nil, nil
 	}
-	if request.UnroutedRows.Len()*len(request.Parts) > maxUnroutedOmissions || !b.recordsOmissions() {
+	if request.UnroutedRows.Len()*len(request.Parts) > maxUnroutedOmissions {
 		return nil, errUnroutedOmissions
 	}
 	return slices.Clip(slices.Clone(request.UnroutedRows)), nil
@@ -65,9 +64,7 @@ func (b *batch) submitBinaryParts() error {
 			if !part.isFinished && sizeBytes < MaxAtomicBytes {
 				b.parts = append(b.parts, replica.Part{Shard: part.Shard, Command: part.Command, NameChecksum: part.NameChecksum})
 				sizeBytes += len(part.Command)
-				if b.recordsOmissions() {
-					appendOmissions(&b.parts[len(b.parts)-1], part.omissions)
-				}
+				appendOmissions(&b.parts[len(b.parts)-1], part.omissions)
 			}
 		}
 		if len(b.parts) == 0 {
@@ -108,17 +105,15 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 			part.removeRows()
 			part.Outcome = replica.Committed
 			// The next answer tells which of the rows that a limit has refused are stored.
-			part.isFinished = len(part.omissions.Fingerprints) == 0 || !b.hasCompleteOmissions()
+			part.isFinished = len(part.omissions.Fingerprints) == 0
 		case part.Outcome == replica.Committed:
 			part.removeStoredRefusals()
 		case part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired:
 		case time.Now().After(b.deadline):
 			part.rejectTemporarily("the request timed out")
-		case !b.mayTrimPart(&part.Part, part.countRows()):
-			part.rejectTemporarily(unrecordedLimitReason)
 		case len(part.RefusedRows) > 0:
 			b.trimBinaryPart(part)
-			part.isFinished = part.countRows() == 0 && !b.recordsEmptyParts()
+			part.isFinished = false // A part without rows records the refusal.
 		default:
 			part.rejectTemporarily(part.Reason)
 		}
@@ -154,20 +149,12 @@ func (b *batch) removeExpiredRows(part *binaryPart) {
 	if len(part.RefusedRows) == 0 { // The directory has refused the expired rows.
 		return
 	}
-	if len(part.RefusedRows) < part.countRows() && !b.mayOmitRows() {
-		part.rejectTemporarily(fmt.Sprintf("%v; %v", errRetention, errUnrecordedOmissions))
-		return
-	}
 	part.removeRows()
-	part.isFinished = part.countRows() == 0 && !b.recordsEmptyParts()
 }
 
 // prepareCancellation makes a part that has arrived without rows cancel its batch ID.
 func (b *batch) prepareCancellation(part *binaryPart) {
 	part.omissions.Fingerprints = binary.LittleEndian.AppendUint64(nil, row.CancellationFingerprint)
-	if !b.recordsEmptyParts() {
-		part.rejectTemporarily("a batch ID cannot be canceled until the cluster's upgrade is complete")
-	}
 }
 
 func (p *binaryPart) isCanceled() bool {

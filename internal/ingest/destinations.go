@@ -28,8 +28,6 @@ type destinationState struct {
 	omittedRows             row.Fingerprints
 	// omittedLines describes the last elements of omittedRows. They are reported unless another attempt has stored them.
 	omittedLines []omittedLine
-	// storedParse is set if lookUpEarlierAttempts has found the batch under its maxTimestamp.
-	storedParse *parseResult
 }
 
 // useDestination returns the index of the state of destination. The first call fixes the epoch of its rows.
@@ -119,9 +117,8 @@ func (b *batch) routeRows() error {
 	}
 	if len(reservedRoutes) > 0 {
 		b.omitReservedRows(reservedRoutes)
-		return nil
 	}
-	return b.omitUnroutedRows()
+	return nil
 }
 
 // useRoute is useDestination for a route from the directory.
@@ -222,11 +219,7 @@ func (b *batch) splitRows() error {
 
 func (b *batch) putHeader(command []byte, state *destinationState) {
 	header := row.BatchHeader{
-		Key: state.DeriveBatchKey(b.key), HasID: b.hasID, HasNamedRows: state.namedRowCount > 0, Epoch: state.epoch, HasCompleteOmissions: b.hasCompleteOmissions(),
-	}
-	if state.storedParse != nil {
-		header.Key.MaxTimestamp = state.storedParse.maxTimestamp
-		header.IsLookup = true // A memtable also finds a batch under other timestamps, but may be flushed meanwhile.
+		Key: state.DeriveBatchKey(b.key), HasID: b.hasID, HasNamedRows: state.namedRowCount > 0, Epoch: state.epoch, HasCompleteOmissions: b.hasID,
 	}
 	row.PutBatchHeader(command, header)
 }

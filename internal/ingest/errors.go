@@ -105,10 +105,6 @@ type rejections struct {
 	invalidLines []InvalidLine // The first MaxReportedLines, ascending.
 	invalidCount int
 	countByCause [causeCount]int
-	// dependsOnSplitRule means that the current line has an unclosed string that linesplit.OldestRule closes.
-	dependsOnSplitRule bool
-	// earlierParses is nil until the first such line of a batch with an ID.
-	earlierParses []parseResult
 }
 
 func (r *rejections) rejectLine(line int, problem lineProblem, text []byte) {

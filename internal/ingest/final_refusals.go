@@ -22,7 +22,7 @@ func (b *batch) findReservedRoutes(demands []sharding.Demand, routes []sharding.
 			names = append(names, demands[index].NameTurbine())
 		}
 	}
-	if len(names) == 0 || !b.writer.router.ReservesDestinations() {
+	if len(names) == 0 {
 		return nil, nil
 	}
 	reserved, reservedEpoch, err := b.writer.router.LookUpTurbines(names, b.deadline)
@@ -53,7 +53,7 @@ func (b *batch) addRefusedTurbine(name sharding.NameHash, route sharding.Route) 
 // addRefusedRow is addRefusedTurbine for a named row, whose source may have no turbine.
 func (b *batch) addRefusedRow(named row.Row, route sharding.Route) {
 	sourceKey, _ := named.Names()
-	if key := b.writer.layout.FindKey(sourceKey); key != (sharding.Key{}) && b.recordsEmptyParts() {
+	if key := b.writer.layout.FindKey(sourceKey); key != (sharding.Key{}) && b.hasID {
 		b.addRefusedTurbine(key.NameTurbine(), route)
 	}
 }
@@ -73,7 +73,7 @@ func (b *batch) retainTurbines() error {
 
 // retainCanceledTurbines handles the turbine names that a client sends before it cancels a batch ID.
 func (b *batch) retainCanceledTurbines(encodedNames row.Fingerprints) error {
-	if encodedNames.Len() == 0 || !b.writer.layout.HasDirectory() || !b.recordsEmptyParts() {
+	if encodedNames.Len() == 0 || !b.writer.layout.HasDirectory() || !b.hasID {
 		return nil
 	}
 	if encodedNames.Len() > binarywrite.MaxCanceledTurbines {

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -18,8 +17,7 @@ const (
 
 // joinParts replaces the commands of b.parts with joined ones, where that saves a quarter of the rows.
 func (b *batch) joinParts() {
-	// An earlier release would not know that it cannot compare joined rows with the omissions of a batch ID.
-	if 2*b.fragmentCount < len(b.records) || b.hasID && !b.writer.config.Format.Allows(topology.Format3) {
+	if 2*b.fragmentCount < len(b.records) {
 		return
 	}
 	for index := range b.parts {

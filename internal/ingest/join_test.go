@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -43,15 +42,12 @@ func TestLinesOfOneSourceAndTimestampAreOneRow(t *testing.T) {
 			apply()
 		}
 	}}
-	format := new(topology.ClusterFormat)
-	writer := NewWriter(Config{ShardCount: 1, Engine: engine, Memory: newTestBudget(1 << 20), Format: format})
+	writer := NewWriter(Config{ShardCount: 1, Engine: engine, Memory: newTestBudget(1 << 20)})
 	expected := readings{}
 	requireWritten(t, writer, newRequest(formatFieldLines(1, expected)))
 	requireWritten(t, writer, newRequest(formatFieldLines(2, expected)+formatFieldLines(3, expected)))
 	requireReadings(t, engine, expected)
-	requireWritten(t, writer, newRequestWithID("earlier format", formatFieldLines(4, expected)))
-	format.Raise(topology.Format3)
-	requireWritten(t, writer, newRequestWithID("newest format", formatFieldLines(5, expected)))
+	requireWritten(t, writer, newRequestWithID("id", formatFieldLines(5, expected)))
 	requireReadings(t, engine, expected)
 
 	floor = 1
@@ -59,7 +55,7 @@ func TestLinesOfOneSourceAndTimestampAreOneRow(t *testing.T) {
 	if expectedLines := []int{1, 4, 7, 10}; !slices.Equal(lines, expectedLines) {
 		t.Errorf("expired lines = %v, expected %v", lines, expectedLines)
 	}
-	if expectedCounts := []int{12, 3, 12, 3, 3, 12, 8}; !slices.Equal(rowCounts, expectedCounts) {
+	if expectedCounts := []int{12, 3, 3, 3, 12, 8}; !slices.Equal(rowCounts, expectedCounts) {
 		t.Errorf("the commands had %v rows, expected %v", rowCounts, expectedCounts)
 	}
 	requireNoMemoryHeld(t, writer)

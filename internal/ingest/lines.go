@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/ingest/linesplit"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
@@ -17,7 +16,6 @@ type lineParser struct {
 	text      paddedText
 	namespace namespace
 	precision time.Duration
-	splitRule linesplit.Rule
 	// defaultTimestamp is for lines without one. A batch with an ID has none.
 	defaultTimestamp int64
 
@@ -65,9 +63,6 @@ func (p *lineParser) parseLines(text paddedText) error {
 			newline, isCached := p.parseCachedLine(index)
 			if !isCached {
 				newline = p.parseUncachedLine(index)
-			}
-			if p.batch.dependsOnSplitRule || p.batch.earlierParses != nil {
-				p.followEarlierRules(position, newline)
 			}
 			position = newline + 1
 			p.line += 1 + p.stringLineCount

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -70,9 +69,9 @@ func (b *batch) setNameChecksums(parts []replica.Part) {
 	}
 }
 
-// requireNameChecksum refuses a client's numbered rows without a checksum, once every leader can check one.
+// requireNameChecksum refuses a client's numbered rows without a checksum.
 func (b *batch) requireNameChecksum(part *binaryPart) {
-	if part.NameChecksum == 0 && part.summary.NamedRowCount < part.summary.RowCount && b.writer.config.Format.Allows(topology.Format4) {
+	if part.NameChecksum == 0 && part.summary.NamedRowCount < part.summary.RowCount {
 		part.Outcome = replica.Invalid
 		part.Reason = binarywrite.ReasonNameChecksums
 		part.isFinished = true
@@ -84,7 +83,7 @@ func (b *batch) restrictIDs(part *binaryPart, result *binarywrite.Result) {
 	switch {
 	case part.needsNames && part.Outcome == replica.Rejected:
 		result.Outcome = binarywrite.NeedsNames
-	case len(result.Resolution) > 0 && !b.binaryRequest.HasNameChecksums && b.writer.config.Format.Allows(topology.Format4):
+	case len(result.Resolution) > 0 && !b.binaryRequest.HasNameChecksums:
 		result.Resolution = nil
 		result.Reason = cmp.Or(result.Reason, binarywrite.ReasonNameChecksums)
 	}

@@ -190,8 +190,7 @@ func (p *lineParser) appendString(output []byte, start int) (extended []byte, en
 			return output, 0, errStringEncoding
 		}
 		newlineCount := bytes.Count(content, []byte{'\n'})
-		if newlineCount > 0 && isTerminator(p.text.byteAt(quote+1)) && p.splitRule.IsOpeningQuote(p.text, quote) {
-			p.batch.dependsOnSplitRule = true
+		if newlineCount > 0 && isTerminator(p.text.byteAt(quote+1)) && linesplit.IsOpeningQuote(p.text, quote) {
 			return output, 0, errUnclosedString
 		}
 		p.stringLineCount += newlineCount
@@ -259,10 +258,8 @@ func (p *lineParser) skipInvalidLine(start int) int {
 		if t.byteAt(position) != '=' || t.byteAt(position+1) != '"' {
 			continue
 		}
-		if quote := p.splitRule.FindStringEnd(t, position+2); quote >= 0 {
+		if quote := linesplit.FindStringEnd(t, position+2); quote >= 0 {
 			position = quote
-		} else if linesplit.OldestRule.FindStringEnd(t, position+2) >= 0 {
-			p.batch.dependsOnSplitRule = true
 		}
 	}
 	return position

@@ -2,12 +2,9 @@ package ingest
 
 import (
 	"errors"
-	"fmt"
 	"math"
-	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -21,59 +18,6 @@ var errOmitted = errors.New("an earlier attempt with this Idempotency-Key refuse
 const maxUnroutedOmissions = 1 << 18
 
 var errUnroutedOmissions = newError(Rejected, "%v; nothing was stored, raise --directory-limit or run sensorlog directory rebuild", sharding.ErrDirectoryFull)
-
-func (b *batch) recordsOmissions() bool {
-	return b.hasID && b.writer.config.Format.Allows(topology.Format2)
-}
-
-// hasCompleteOmissions returns row.BatchHeader.HasCompleteOmissions.
-func (b *batch) hasCompleteOmissions() bool {
-	return b.hasID && b.writer.config.Format.Allows(topology.Format5)
-}
-
-// errUnrecordedOmissions is why a batch with an ID is not trimmed while some node runs 0.2.0.
-var errUnrecordedOmissions = errors.New("until the cluster's upgrade is complete, a batch with an Idempotency-Key is not stored without its refused lines")
-
-// mayOmitRows reports whether a shard may store the batch without some of its rows.
-func (b *batch) mayOmitRows() bool { return !b.hasID || b.recordsOmissions() }
-
-var unrecordedLimitReason = fmt.Sprintf("%v; %v", errSeriesLimit, errUnrecordedOmissions)
-
-// mayTrimPart reports whether part, of rowCount rows, may be sent again without its RefusedRows.
-// A shard's floor never falls, so Expired recurs in every retry, and an empty part records no ID.
-func (b *batch) mayTrimPart(part *replica.Part, rowCount int) bool {
-	return part.Outcome != replica.SeriesLimit || len(part.RefusedRows) == rowCount || b.mayOmitRows()
-}
-
-// checkExpiredOmissions refuses a batch from which this node has removed expired rows, if its parts cannot say so.
-func (b *batch) checkExpiredOmissions() error {
-	if b.requiredFloor == math.MinInt64 || len(b.parts) == 0 || b.mayOmitRows() {
-		return nil
-	}
-	return rejectRequest(fmt.Errorf("%w; %w", errRetention, errUnrecordedOmissions))
-}
-
-// omitUnroutedRows adds the rows that the directory has refused to the omissions of every part,
-// because before format version 5, any shard may later be assigned their turbines.
-func (b *batch) omitUnroutedRows() error {
-	if b.countByCause[causeDirectoryLimit] == 0 || !b.hasID {
-		return nil
-	}
-	omissionCount := b.countByCause[causeDirectoryLimit] * len(b.destinations)
-	if omissionCount > maxUnroutedOmissions || !b.recordsOmissions() {
-		return errUnroutedOmissions
-	}
-	var fingerprints row.Fingerprints
-	b.visitStagedRows(func(record *rowRecord, encoded []byte) {
-		if record.destination == noDestination {
-			fingerprints = fingerprints.AppendRow(encoded)
-		}
-	})
-	for index := range b.destinations {
-		b.destinations[index].omittedRows = slices.Clip(fingerprints)
-	}
-	return nil
-}
 
 // omittedLine is a line that the directory or the series limit has refused.
 type omittedLine struct {
@@ -89,7 +33,7 @@ func (b *batch) omitLine(state *destinationState, record *rowRecord, named row.R
 	state.omittedLines = append(state.omittedLines, omittedLine{named.Timestamp(), record.line, cause})
 }
 
-// omitReservedRows replaces omitUnroutedRows if each refused row has a result of findReservedRoutes, whose part alone lists it.
+// omitReservedRows adds each row that the directory has refused to the omissions of its result of findReservedRoutes.
 func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) {
 	for index, demand := range b.demands.ListDemands() {
 		if route, isReserved := reservedRoutes[index]; isReserved {
@@ -123,8 +67,7 @@ func (b *batch) reportOmittedLines(part *replica.Part) {
 	}
 }
 
-// chargeOmissions accounts for the copy of each command that attachOmissions makes. It follows freeStaging, which frees
-// more than that, unless omitUnroutedRows has repeated the omissions in every part.
+// chargeOmissions accounts for the copy of each command that attachOmissions makes. It follows freeStaging.
 func (b *batch) chargeOmissions() error {
 	var copiedBytes int64
 	for index := range b.destinations {
@@ -143,7 +86,7 @@ func (b *batch) chargeOmissions() error {
 
 // attachOmissions appends its omissions to the command of each part that has any.
 func (b *batch) attachOmissions(parts []replica.Part) {
-	if b.invalidCount == 0 && !b.hasOmittedLines || !b.recordsOmissions() {
+	if b.invalidCount == 0 && !b.hasOmittedLines || !b.hasID {
 		return
 	}
 	for index := range parts {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -82,7 +81,8 @@ func (b *batch) submitParts() error {
 			isRevised := b.revisePart(part)
 			if !isRevised {
 				tally.addPart(part)
-			} else if len(part.Command) > row.BatchHeaderBytes || b.recordsEmptyParts() && len(b.findState(part).omittedRows) > 0 {
+			} else if len(part.Command) > row.BatchHeaderBytes || b.hasID && len(b.findState(part).omittedRows) > 0 {
+				// A part without rows records the refusal, so that a delayed attempt cannot store them (journal/bugs/refusal-is-not-final.md).
 				retries = append(retries, replica.Part{Shard: part.Shard, Command: part.Command})
 				continue
 			}
@@ -91,12 +91,6 @@ func (b *batch) submitParts() error {
 		pending = retries
 	}
 	return tally.toError()
-}
-
-// recordsEmptyParts reports whether a part whose rows are all refused is submitted without them. The shard then records
-// the refusal, which keeps a delayed attempt from storing the rows (journal/bugs/refusal-is-not-final.md).
-func (b *batch) recordsEmptyParts() bool {
-	return b.hasID && b.writer.config.Format.Allows(topology.Format4)
 }
 
 // writeParts makes one call of the engine, and reports its outcomes to the window and the list of failed shards.
@@ -152,8 +146,6 @@ func (b *batch) revisePart(part *replica.Part) (isRevised bool) {
 		isRevised = state.namedRowCount == state.rowCount && b.renewEpoch(part, state)
 	case wasJoined:
 		isRevised = true
-	case !b.mayTrimPart(part, state.rowCount):
-		part.Reason = unrecordedLimitReason
 	case len(part.RefusedRows) > 0:
 		b.removeRefusedRows(part, state)
 		isRevised = true

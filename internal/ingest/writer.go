@@ -98,7 +98,6 @@ type Writer struct {
 	batches           sync.Pool
 	rejectionLog      rejectionLog
 	metrics           *metrics
-	readParseClock    func() time.Time // Times parseThrough. Tests replace it.
 }
 
 // NewWriter returns a Writer. It starts no goroutines.
@@ -124,7 +123,6 @@ func NewWriter(config Config) *Writer {
 	}
 	writer.clusterHash = writer.Cluster().Hash()
 	writer.metrics = newMetrics(writer)
-	writer.readParseClock = time.Now
 	return writer
 }
 
@@ -248,18 +246,8 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 	if err := b.parseRows(body, parse); err != nil {
 		return err
 	}
-	parses, err := b.listParses()
-	if err != nil {
-		return err
-	}
 	b.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.
 	if err := b.splitRows(); err != nil {
-		return err
-	}
-	if err := b.checkExpiredOmissions(); err != nil {
-		return err
-	}
-	if err := b.lookUpEarlierAttempts(parses); err != nil {
 		return err
 	}
 	if sumCommandBytes(b.parts) > MaxAtomicBytes {

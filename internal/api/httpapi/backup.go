@@ -27,11 +27,10 @@ func registerBackupRoutes(routes *routeTable, n *node.Node) {
 		if actual, expected := parameters.get("locality_key"), n.Agent.Map().LocalityKey; actual != expected {
 			parameters.fail("locality_key is %.50q, expected %q; use the sensorlog command of the cluster's release", actual, expected)
 		}
-		// An earlier release's manifest would restore to a cluster without tokens, also with a release that cannot read the files.
-		if format := n.Agent.Map().FormatVersion; format >= topology.Format5 {
-			if supported, _ := strconv.Atoi(parameters.get("format_version")); supported < int(format) {
-				parameters.fail("format_version is %d, expected at least %d; repeat the backup with the sensorlog command of the cluster's release", supported, format)
-			}
+		// The manifest of an older command would let its release restore files that it cannot read.
+		supported, _ := strconv.Atoi(parameters.get("format_version"))
+		if format := n.Agent.Format().Version(); supported < int(format) {
+			parameters.fail("format_version is %d, expected at least %d; repeat the backup with the sensorlog command of the cluster's release", supported, format)
 		}
 		var present []backup.Hash
 		for digits := range strings.FieldsSeq(parameters.get("present")) {

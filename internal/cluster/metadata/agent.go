@@ -103,12 +103,6 @@ type Agent struct {
 	mutex sync.Mutex
 	// pollCount is the number of formation polls answered with "not a member".
 	pollCount uint64
-	// isPolledWithoutDiskIDs means that one of them came from a coordinator of an earlier release.
-	isPolledWithoutDiskIDs bool
-	// hasJoinedLate means that the data directory has the file lateJoinFileName.
-	hasJoinedLate bool
-	// initialMapVersion is that of the first map of this process.
-	initialMapVersion uint64
 	// memberAddress is the value of helloReply.MemberAddress.
 	memberAddress string
 	// announced holds the peer addresses that nodes have announced and the map lacks so far.
@@ -285,7 +279,6 @@ func (a *Agent) checkSettings(clusterMap *Map) error {
 func (a *Agent) setIdentityLocked(self identity) {
 	a.config.Transport.SetIdentity(self.clusterMap.ClusterID, self.node)
 	a.nodeID.Store(uint32(self.node))
-	a.initialMapVersion = self.clusterMap.Version
 	a.publishLocked(self.clusterMap)
 }
 

@@ -248,7 +248,7 @@ func (c *controller) reconcile(ctx context.Context) {
 	for index := range clusterMap.Groups {
 		group := &clusterMap.Groups[index]
 		leader := observed.findLeader(group.Shard)
-		orphans := observed.findDroppableOrphans(group)
+		orphans := observed.findOrphans(group)
 		if planned[group.Shard] != nil { // A replica that cannot be dropped must not delay the move.
 			orphans = slices.DeleteFunc(orphans, func(id topology.ReplicaID) bool { return observed.hasDiskFailure(id.Node()) })
 		}

@@ -36,7 +36,7 @@ func TestCallDuringNewAgentIsRefused(t *testing.T) {
 	isRefused := func() bool { return callErr != nil && strings.Contains(callErr.Error(), "still loading") }
 	config.FS = observedFS{restarted.disk, func(path string) {
 		// The first calls may fail on connections to the stopped listener.
-		for attempt := 0; filepath.Base(path) == lateJoinFileName && attempt < 50 && !isRefused(); attempt++ {
+		for attempt := 0; filepath.Base(path) == diskIDFileName && attempt < 50 && !isRefused(); attempt++ {
 			time.Sleep(20 * time.Millisecond)
 			_, callErr = caller.config.Transport.Call(t.Context(), restarted.agent.NodeID(), "/early", nil)
 		}

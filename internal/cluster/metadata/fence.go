@@ -27,11 +27,7 @@ func (a *Agent) fenceOtherReplicas(ctx context.Context, group *Group, request re
 		return refusef("the shard was not changed, because node %q leads it by now", current.nodeName(leader.ID.Node()))
 	}
 	others := slices.Compact(slices.Sorted(slices.Values(append(observed.listReportedMembers(group), request.ReportedMembers...))))
-	others = slices.DeleteFunc(others, func(id topology.ReplicaID) bool {
-		report := observed.reports[id.Node()]
-		// Releases before 0.5.0 cannot be fenced.
-		return id.Node() == a.NodeID() || report != nil && report.SupportedFormat < topology.Format5
-	})
+	others = slices.DeleteFunc(others, func(id topology.ReplicaID) bool { return id.Node() == a.NodeID() })
 	fenceCtx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
 	replies := make([]replicaReply, len(others))

@@ -207,9 +207,6 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []F
 		}
 	}
 	for _, recovery := range result.Shards {
-		if err := observed.checkSurvivorRelease(recovery); err != nil {
-			return ForcedRecoveryResult{}, err
-		}
 		if verifying[shardReplica{recovery.group.Shard, recovery.survivor}] {
 			return ForcedRecoveryResult{}, fmt.Errorf("nothing was changed: node %q is still checking the files of shard %s, before the other copies are deleted; repeat the command",
 				recovery.Node, recovery.Shard)
@@ -220,17 +217,6 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []F
 		a.exchangePreviews(ctx, reachable, &recoveryPreview{Recoveries: []ForcedRecovery{}, IsConsumed: true})
 	}
 	return result, err
-}
-
-// checkSurvivorRelease refuses a survivor of the metadata group that lacks adoptStoredMap, if its log may end in a discarded map update.
-func (s *observation) checkSurvivorRelease(recovery ForcedRecovery) error {
-	report := s.findReplica(recovery.group.Shard, recovery.survivor)
-	if recovery.group.Shard != topology.MetadataShard || report == nil || report.LastIndex <= report.CommitIndex ||
-		s.reports[report.ID.Node()].SupportedFormat >= topology.Format5 {
-		return nil
-	}
-	return refusef("nothing was changed: node %q runs an earlier release, which could take its uncommitted update of the cluster map "+
-		"for a split and stop every node; upgrade that node, and repeat the command", recovery.Node)
 }
 
 // observeForRecovery observes all nodes. Where a recovery has a choice of replicas, they first check their files and repair

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -18,11 +17,6 @@ func (e *newerFormatError) Error() string {
 // Format returns the node's copy of Map.FormatVersion, for code that has no Map.
 func (a *Agent) Format() *topology.ClusterFormat { return a.config.Transport.Format() }
 
-// parseSupportedFormat returns the version that a node's message states. A node that states none supports Format1.
-func parseSupportedFormat(stated topology.FormatVersion) topology.FormatVersion {
-	return cmp.Or(stated, topology.Format1)
-}
-
 // raiseFormat sets next.FormatVersion to the greatest version that every node of next has reported to
 // support, and reports whether that is an increase. An unreachable node prevents an increase.
 func raiseFormat(next *Map, observed *observation) bool {
@@ -32,7 +26,7 @@ func raiseFormat(next *Map, observed *observation) bool {
 		if report == nil {
 			return false
 		}
-		supported = min(supported, parseSupportedFormat(report.SupportedFormat))
+		supported = min(supported, report.SupportedFormat)
 	}
 	if supported <= next.FormatVersion {
 		return false

@@ -2,19 +2,15 @@ package metadata
 
 import (
 	"errors"
-	"fmt"
-	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
 	upgraded := &nodeReport{SupportedFormat: topology.Format2}
-	old := &nodeReport{}
+	old := &nodeReport{SupportedFormat: topology.Format1}
 	for name, test := range map[string]struct {
 		initial, expected topology.FormatVersion
 		secondReport      *nodeReport
@@ -50,27 +46,4 @@ func TestDirectoryOfNewerFormatIsRefused(t *testing.T) {
 	if _, isNewer := errors.AsType[*newerFormatError](err); !isNewer {
 		t.Fatalf("error = %v, expected one about the format version", err)
 	}
-}
-
-// A node exits once it has a map without itself. One of an earlier release gets no map after the format has risen.
-func TestKnownIssueRemovedNodeOfAnEarlierReleaseGetsNoMap(t *testing.T) {
-	machines := newTestMachines(t, 1)
-	startAll(machines)
-	body := fmt.Sprintf(`{"expects_map": true, "cluster_id": %q, "node_id": 2}`, requireOneCluster(t, machines))
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+machines[0].config.Self.PeerAddress+"/cluster/v1/hello", strings.NewReader(body))
-	if err != nil {
-		t.Fatal(err)
-	}
-	request.Header.Set("Sensorlog-Version", "3")
-	request.Header.Set("Sensorlog-Supported-Version", "3")
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusMisdirectedRequest {
-		err = errors.New("the hello of the removed node is refused for its format version")
-	}
-	knownissue.ExpectFailure(t, err)
 }

@@ -135,7 +135,7 @@ func (f *formation) poll(ctx context.Context, answers []*helloReply) error {
 		if answers[index] != nil {
 			return
 		}
-		reply, err := a.helloProcedure.callAddress(ctx, seed, 3*callTimeout, helloRequest{IsPoll: true, ListsDiskIDs: true})
+		reply, err := a.helloProcedure.callAddress(ctx, seed, 3*callTimeout, helloRequest{IsPoll: true})
 		switch {
 		case err != nil:
 			failures[index] = fmt.Errorf("seed %s: %w", seed, err)
@@ -183,17 +183,15 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 			return nil, fmt.Errorf("two seeds have --name %q", name)
 		}
 		founders = append(founders, answer.Node)
-		format = min(format, parseSupportedFormat(answer.SupportedFormat))
+		format = min(format, answer.SupportedFormat)
 	}
 	slices.SortFunc(founders, func(a, b Node) int { return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name)) })
 	first := newMap(rand.Text(), founders, cmp.Or(shardCount, DefaultShardCount), cmp.Or(shardKey, DefaultShardKey))
 	first.RestoredBackup = a.config.Origin.Backup
 	first.Records = a.config.Origin.Records
 	first.FormatVersion = format
-	if format >= topology.Format5 {
-		first.RestoredTerm = a.config.Origin.Term
-		first.HasCompleteOmissions = first.RestoredBackup == "" || a.config.Origin.HasCompleteOmissions
-	}
+	first.RestoredTerm = a.config.Origin.Term
+	first.HasCompleteOmissions = first.RestoredBackup == "" || a.config.Origin.HasCompleteOmissions
 	localityKey, err := chooseLocalityKey(answers, first)
 	if err != nil {
 		return nil, err
@@ -212,16 +210,13 @@ func chooseLocalityKey(answers []*helloReply, first *Map) (string, error) {
 			return "", fmt.Errorf("founding node %q has --locality-key %q, and another has %q", answer.Node.Name, *answer.LocalityKey, *chosen)
 		}
 	}
-	supportsDirectory := first.FormatVersion >= topology.Format2
 	switch {
-	case chosen == nil && supportsDirectory && first.ShardCount > 1 && first.ShardKey != DefaultLocalityKey:
+	case chosen == nil && first.ShardCount > 1 && first.ShardKey != DefaultLocalityKey:
 		return DefaultLocalityKey, nil
 	case chosen == nil || *chosen == "":
 		return "", nil
 	case *chosen == first.ShardKey:
 		return "", refusef("--locality-key and --shard-key are both %q, expected different tags or an empty --locality-key", *chosen)
-	case !supportsDirectory:
-		return "", fmt.Errorf("--locality-key is %q, but a founding node runs a release without it", *chosen)
 	}
 	return *chosen, nil
 }
@@ -291,9 +286,6 @@ func (a *Agent) adoptLocked(clusterMap *Map) error {
 	node := clusterMap.FindNode(a.config.Self.Name)
 	if node == nil {
 		return fmt.Errorf("no seed answered as node %q", a.config.Self.Name)
-	}
-	if err := a.recordLateJoinLocked(clusterMap, node); err != nil {
-		return refusef("saving the node's identity: %v", err)
 	}
 	self := identity{node.ID, clusterMap}
 	for _, name := range []string{identityFileName, mapFileName} {

@@ -16,8 +16,6 @@ const (
 	// diskIDFileName holds the data directory's value of Node.FounderDiskID.
 	diskIDFileName = "disk-id"
 	diskIDLength   = 10
-	// lateJoinFileName marks a data directory that took a first map without disk IDs, and had no part in creating it.
-	lateJoinFileName = "joined-late"
 )
 
 // loadDiskID sets config.Self.FounderDiskID. A directory without an identity gets a durable ID before it answers a formation poll.
@@ -32,32 +30,14 @@ func (a *Agent) loadDiskID() error {
 		return fmt.Errorf("data directory %s: %w", a.config.Directory, err)
 	}
 	a.config.Self.FounderDiskID = string(id)
-	_, err = vfs.ReadFile(a.config.FS, filepath.Join(a.config.Directory, lateJoinFileName))
-	a.hasJoinedLate = !errors.Is(err, fs.ErrNotExist)
 	return nil
-}
-
-// recordLateJoinLocked precedes the adoption of clusterMap. Release 0.2.0 keeps its first map until something changes, so
-// that map does not show that the cluster is new. Its coordinator has polled every founder, and never polls for a cluster that it knows.
-func (a *Agent) recordLateJoinLocked(clusterMap *Map, self *Node) error {
-	if clusterMap.Version != 1 || self.FounderDiskID != "" || a.isPolledWithoutDiskIDs {
-		return nil
-	}
-	a.hasJoinedLate = true
-	return vfs.WriteFileAtomically(a.config.FS, filepath.Join(a.config.Directory, lateJoinFileName), nil)
 }
 
 // IsFoundingDisk reports whether the data directory is the one with which this node created the cluster, and its groups
 // may still await their first election. On any other directory, an absent replica is a lost one.
 func (a *Agent) IsFoundingDisk() bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	current := a.Map()
-	if expected := current.Node(a.NodeID()).FounderDiskID; expected != "" {
-		return expected == a.config.Self.FounderDiskID
-	}
-	// A coordinator or a controller of an earlier release leaves the IDs out. A process that begins with a later map may have missed a founding.
-	return current.FormatVersion < topology.Format4 && a.initialMapVersion == 1 && !a.hasJoinedLate
+	expected := a.Map().Node(a.NodeID()).FounderDiskID
+	return expected != "" && expected == a.config.Self.FounderDiskID
 }
 
 // clearFounderDiskIDs removes the ID of each node whose founding groups all have a leader, and reports whether it changed next.

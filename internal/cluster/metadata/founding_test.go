@@ -42,50 +42,6 @@ func TestOnlyTheDiskThatCreatedTheClusterMayFoundGroups(t *testing.T) {
 	}
 }
 
-// The first map of an earlier release has no disk IDs. Emptied seeds answer a formation poll before they find the cluster.
-func TestEmptiedSeedOfAnEarlierFormatFoundsNoGroup(t *testing.T) {
-	machines := newTestMachines(t, 1)
-	machines[0].open()
-	agent := machines[0].agent
-	first := newMap("cluster", []Node{{Name: "n1"}}, 1, "turbine")
-	first.FormatVersion = topology.Format3
-	first.encode()
-	if _, err := agent.handleHello(t.Context(), helloRequest{IsPoll: true}); err != nil {
-		t.Fatal(err)
-	}
-	agent.mutex.Lock()
-	err := agent.adoptLocked(first)
-	agent.mutex.Unlock()
-	if err != nil || !agent.IsFoundingDisk() {
-		t.Fatalf("the node may not found the groups of the first map (error %v)", err)
-	}
-	later := extendMap(first, 1, 1)
-	later.encode()
-	agent.install(later)
-	if !agent.IsFoundingDisk() {
-		t.Error("the node may not finish a restore that it began under the first map")
-	}
-	agent.awaitSavedMap(t.Context())
-	machines[0].open()
-	agent = machines[0].agent
-	if agent.IsFoundingDisk() {
-		t.Error("the node may found groups after a controller has run")
-	}
-
-	machines[0].wipe()
-	machines[0].open()
-	agent = machines[0].agent
-	if _, err := agent.handleHello(t.Context(), helloRequest{IsPoll: true}); err != nil {
-		t.Fatal(err)
-	}
-	agent.mutex.Lock()
-	err = agent.adoptLocked(later)
-	agent.mutex.Unlock()
-	if err != nil || agent.IsFoundingDisk() {
-		t.Errorf("an emptied node that has answered a poll may found the groups of a later map (error %v)", err)
-	}
-}
-
 // The only poll that an emptied seed answers comes from another emptied seed.
 func TestEmptiedSeedFoundsNoGroupOfAnUnchangedFirstMap(t *testing.T) {
 	machines := newTestMachines(t, 3)

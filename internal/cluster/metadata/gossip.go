@@ -24,8 +24,6 @@ const (
 type helloRequest struct {
 	// IsPoll marks the coordinator's question whether the callee is a member.
 	IsPoll bool `json:"is_poll,omitempty"`
-	// ListsDiskIDs marks the poll of a coordinator that writes Node.FounderDiskID into the first map.
-	ListsDiskIDs bool `json:"lists_disk_ids,omitempty"`
 	// ExpectsMap asks for the callee's map if it is newer than MapVersion.
 	ExpectsMap bool `json:"expects_map,omitempty"`
 	// The remaining fields describe a caller that is a member.
@@ -42,7 +40,7 @@ type helloRequest struct {
 type helloReply struct {
 	Nonce string `json:"nonce"`
 	Node  Node   `json:"node"`
-	// SupportedFormat is the node's topology.NewestFormat; see parseSupportedFormat.
+	// SupportedFormat is the node's topology.NewestFormat.
 	SupportedFormat topology.FormatVersion `json:"supported_format,omitempty"`
 	// A node that is not a member reports its flags.
 	SeedsHash   uint64  `json:"seeds_hash,omitempty"`
@@ -71,7 +69,6 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 	if current == nil {
 		if request.IsPoll {
 			a.pollCount++
-			a.isPolledWithoutDiskIDs = a.isPolledWithoutDiskIDs || !request.ListsDiskIDs
 		}
 		reply.SeedsHash = a.hashSeeds()
 		// A restore is meant to replace the earlier cluster.
@@ -191,7 +188,7 @@ func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 		}
 	}
 	peerAncestry, _ := reply.Ancestry.complete(ownAncestry) // The callee abbreviates only what this node has.
-	// A callee that runs on in a tie has seen only its own side, or is of an earlier release.
+	// A callee that runs on in a tie has seen only its own side.
 	if own := current.describeAncestry(); !reply.IsStale && own.isTiedWith(peerAncestry) {
 		request.Ancestry = own.describeTieTo(peerAncestry)
 		_, _ = a.helloProcedure.callAddress(ctx, address, callTimeout, request) // The next hello repeats it.
@@ -199,7 +196,7 @@ func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	isSameSide := a.meetPeerLocked(reply.Node, peerAncestry, reply.IsStale)
-	if !isSameSide || parseSupportedFormat(reply.SupportedFormat) < current.FormatVersion {
+	if !isSameSide || reply.SupportedFormat < current.FormatVersion {
 		return ""
 	}
 	for _, moved := range reply.MovedAddresses {
@@ -342,7 +339,7 @@ func (m *Map) listNodeIDs() []topology.NodeID {
 type pushRequest struct {
 	Map        []byte            `json:"map"`
 	Recipients []topology.NodeID `json:"recipients,omitempty"`
-	// MustSave delays the reply until the map is on the callee's disk. Releases before 0.5.0 always do that.
+	// MustSave delays the reply until the map is on the callee's disk.
 	MustSave bool `json:"must_save,omitempty"`
 }
 

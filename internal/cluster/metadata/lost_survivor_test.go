@@ -29,23 +29,6 @@ func TestEmptiedSoleVoterBesideAnEmptyLearnerIsListed(t *testing.T) {
 	}
 }
 
-// Release 0.4.0 cannot check its files, so a former replica with data stays until the group has a second voter.
-func TestSoleVoterOfAnEarlierReleaseAwaitsOnlyEmptyOrphans(t *testing.T) {
-	current := newTestMap(3, 1, 1, 1)
-	group := current.Group(0)
-	group.Replicas = []topology.ReplicaID{1}
-	for format, expected := range map[topology.FormatVersion][]topology.ReplicaID{topology.Format3: {2}, topology.NewestFormat: {2, 3}} {
-		observed := newObservation(current, map[topology.NodeID]*nodeReport{
-			1: {SupportedFormat: format, Replicas: []replicaReport{{ID: 1, IsLeader: true, Voters: group.Replicas}}},
-			2: {Replicas: []replicaReport{{ID: 2}}},
-			3: {Replicas: []replicaReport{{ID: 3, LastIndex: 5}}},
-		})
-		if actual := observed.findDroppableOrphans(group); !slices.Equal(actual, expected) {
-			t.Errorf("format %d: the orphans to drop are %v, expected %v", format, actual, expected)
-		}
-	}
-}
-
 // The survivor of a first recovery has lost its disk before n3's replica was deleted.
 func TestFormerReplicaWithDataSurvivesAnEmptiedSoleVoter(t *testing.T) {
 	learner := topology.NewReplicaID(2, 7)
@@ -70,23 +53,6 @@ func TestFormerReplicaWithDataSurvivesAnEmptiedSoleVoter(t *testing.T) {
 		}))[0]
 		if actual := fmt.Sprintf("keeps %s through %d, rebuilds %v", plan.Node, plan.LastIndex, plan.RebuiltNodes); actual != test.expected {
 			t.Errorf("%s: the plan %s, expected that it %s", name, actual, test.expected)
-		}
-	}
-}
-
-func TestMetadataSurvivorOfAnEarlierReleaseNeedsACommittedLog(t *testing.T) {
-	for _, test := range []struct {
-		format          topology.FormatVersion
-		commitIndex     topology.LogIndex
-		expectedRefusal bool
-	}{{topology.Format3, 8, true}, {topology.Format3, 9, false}, {topology.Format5, 8, false}} {
-		observed := newObservation(newTestMap(3, 1, 1, 1), map[topology.NodeID]*nodeReport{1: {SupportedFormat: test.format, Replicas: []replicaReport{
-			{ID: 1, LastIndex: 9}, {Shard: topology.MetadataShard, ID: 1, LastIndex: 9, CommitIndex: test.commitIndex},
-		}}})
-		plan := planForcedRecovery(observed)
-		dataErr, metadataErr := observed.checkSurvivorRelease(plan[0]), observed.checkSurvivorRelease(plan[1])
-		if dataErr != nil || isRefusal(metadataErr) != test.expectedRefusal {
-			t.Errorf("%+v: the data shard gave error %v, and the metadata group %v", test, dataErr, metadataErr)
 		}
 	}
 }

@@ -159,16 +159,6 @@ func (s *observation) findOrphans(group *Group) []topology.ReplicaID {
 	return orphans
 }
 
-// findDroppableOrphans leaves out the orphans with data while the only voter runs a release that cannot check its files.
-// They would otherwise delay the move that ends that state.
-func (s *observation) findDroppableOrphans(group *Group) []topology.ReplicaID {
-	leader := s.findLeader(group.Shard)
-	if leader == nil || len(leader.Voters) != 1 || s.reports[leader.ID.Node()].SupportedFormat >= topology.Format4 {
-		return s.findOrphans(group)
-	}
-	return slices.DeleteFunc(s.findOrphans(group), func(id topology.ReplicaID) bool { return s.mayHaveData(group.Shard, id) })
-}
-
 // mayHaveData is false only for a replica that has reported an empty log.
 func (s *observation) mayHaveData(shard topology.ShardID, id topology.ReplicaID) bool {
 	report := s.findReplica(shard, id)

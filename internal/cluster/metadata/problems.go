@@ -83,7 +83,7 @@ func (s *Status) Diagnose() {
 	}
 }
 
-// The conditions that neither reduce redundancy nor end by themselves. Earlier releases report the first with the same text.
+// The conditions that neither reduce redundancy nor end by themselves.
 const (
 	seriesLimitCondition   = "Shards that refuse new series, or soon will"
 	fullDirectoryCondition = "Nodes whose directory is full, so that new turbines are refused"

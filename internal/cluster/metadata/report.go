@@ -34,7 +34,7 @@ type nodeReport struct {
 	RouteEpochs replica.Epochs `json:"route_epochs,omitzero"`
 	// CoreCount is zero from a version that does not report it.
 	CoreCount int `json:"core_count,omitempty"`
-	// SupportedFormat is the node's topology.NewestFormat; see parseSupportedFormat.
+	// SupportedFormat is the node's topology.NewestFormat.
 	SupportedFormat topology.FormatVersion `json:"supported_format,omitempty"`
 }
 
@@ -58,9 +58,8 @@ type replicaReport struct {
 	LastTerm       topology.Term        `json:"last_term"`
 	DiskBytes      int64                `json:"disk_bytes"`
 	// DownloadedBytes is zero from releases before 0.5.0.
-	DownloadedBytes int64 `json:"downloaded_bytes,omitempty"`
-	// LacksDownloadSpace is false from earlier releases.
-	LacksDownloadSpace bool `json:"lacks_download_space,omitempty"`
+	DownloadedBytes    int64 `json:"downloaded_bytes,omitempty"`
+	LacksDownloadSpace bool  `json:"lacks_download_space,omitempty"`
 	// Voters is the latest membership of a leader, or of a replica that knows no leader.
 	Voters []topology.ReplicaID `json:"voters,omitempty"`
 	// Only a leader reports the remaining fields.
@@ -83,9 +82,6 @@ type memberProgress struct {
 func (r *replicaReport) logEnd() consensus.Position {
 	return consensus.Position{Index: r.LastIndex, Term: r.LastTerm}
 }
-
-// isPolling also works for a report of the previous release.
-func (r *replicaReport) isPolling() bool { return r.IsPolling || len(r.AwaitedPeers) > 0 }
 
 func (r *replicaReport) findProgress(id topology.ReplicaID) memberProgress {
 	index := slices.IndexFunc(r.Progress, func(progress memberProgress) bool { return progress.ID == id })

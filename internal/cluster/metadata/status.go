@@ -20,7 +20,7 @@ type Status struct {
 	Nodes       []NodeStatus  `json:"nodes"`
 	Shards      []ShardStatus `json:"shards"`
 	Metadata    ShardStatus   `json:"metadata"`
-	// FormatVersion is the cluster's. It is zero from a release that has only version 1.
+	// FormatVersion is the cluster's.
 	FormatVersion topology.FormatVersion `json:"format_version"`
 	// RequiresTokens is set by the HTTP handler. Releases before 0.5.0 omit it.
 	RequiresTokens bool `json:"requires_tokens,omitempty"`
@@ -129,7 +129,7 @@ type ReplicaStatus struct {
 	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
 	// IsMajorityLost means that the replica's recovery waits for the operator, because most voters have lost data.
 	IsMajorityLost bool `json:"is_majority_lost,omitempty"`
-	// LacksDownloadSpace means that the replica's last download did not fit on its disk. Earlier releases do not report it.
+	// LacksDownloadSpace means that the replica's last download did not fit on its disk.
 	LacksDownloadSpace bool `json:"lacks_download_space,omitempty"`
 	// VouchRefusal says why the operator cannot vouch for a recovering replica.
 	VouchRefusal string `json:"vouch_refusal,omitempty"`
@@ -175,7 +175,7 @@ func (s *observation) buildStatus() Status {
 			nodeStatus.FreeBytes = report.FreeBytes
 			nodeStatus.DiskFailure = report.DiskFailure
 			nodeStatus.MergeFailure = report.MergeFailure
-			nodeStatus.SupportedFormat = parseSupportedFormat(report.SupportedFormat)
+			nodeStatus.SupportedFormat = report.SupportedFormat
 			for _, replica := range report.Replicas {
 				nodeStatus.DiskBytes += replica.DiskBytes
 			}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// recentTimelineCount is the number of timelines in an abbreviated ancestry. Release 0.3.0 takes that many for the whole list.
+	// recentTimelineCount is the number of timelines in an abbreviated ancestry.
 	recentTimelineCount = 256
 	// epochVersionShift gives each forced recovery of the metadata group map versions above those of the earlier epochs.
 	epochVersionShift = 32

@@ -53,7 +53,7 @@ func (r *replicaReport) findVouchRefusal(isByName bool) string {
 func planVouch(name string, report *nodeReport, isByName bool) VouchResult {
 	result := VouchResult{Node: name, Shards: []string{}}
 	for _, replica := range report.Replicas {
-		if !replica.IsRecovering || !isByName && !replica.isPolling() {
+		if !replica.IsRecovering || !isByName && !replica.IsPolling {
 			continue
 		}
 		shard := FormatShard(replica.Shard)

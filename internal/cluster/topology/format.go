@@ -13,6 +13,8 @@ const (
 	Format3 FormatVersion = 3
 	Format4 FormatVersion = 4
 	Format5 FormatVersion = 5
+	// MinimumFormat is the least version that this program writes, also while the cluster map of an older release has a lower one.
+	MinimumFormat = Format5
 	// NewestFormat is the greatest version that this program supports.
 	NewestFormat = Format5
 )

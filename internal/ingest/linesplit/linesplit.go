@@ -1,30 +1,22 @@
 // Package linesplit decides where a line of line protocol ends. A string may hold newlines, so after a line that
 // is cut inside a string, the opening quote of a later line looks like a closing quote.
+//
+// A shard files a batch's record under the greatest timestamp of the lines that parse, so a change to these decisions
+// would let a retry apply twice across an upgrade.
 package linesplit
 
 import "bytes"
 
-// Rule is a version of the decision. Each closes a string at every quote at which a later one does.
-// The record of a batch depends on the lines that parse, so a change to a released rule needs a new Rule.
-type Rule uint8
-
-// The rules, newest first.
-const (
-	CurrentRule Rule = iota
-	Format4Rule      // Of the programs whose newest format version is 4.
-	OldestRule       // Of 0.4.0 and earlier.
-)
-
 // FindStringEnd returns the position of the quote that closes the string whose content is at start,
 // or -1 if the string is unclosed or malformed. Its line then ends at the next newline.
-func (r Rule) FindStringEnd(text []byte, start int) int {
+func FindStringEnd(text []byte, start int) int {
 	quote := findQuote(text, start)
 	switch {
 	case quote < 0 || !isValueEnd(text, quote+1):
 		return -1
-	case r == OldestRule || bytes.IndexByte(text[start:quote], '\n') < 0:
+	case bytes.IndexByte(text[start:quote], '\n') < 0:
 		return quote
-	case !isLineRemainder(text, quote+1) || r.IsOpeningQuote(text, quote):
+	case !isLineRemainder(text, quote+1) || IsOpeningQuote(text, quote):
 		return -1
 	}
 	return quote
@@ -32,12 +24,12 @@ func (r Rule) FindStringEnd(text []byte, start int) int {
 
 // IsOpeningQuote reports whether the quote at position, the first after a newline in a string, opens a string of its own line.
 // That holds if it follows an equals sign, and the next quote can only be a closing one.
-func (r Rule) IsOpeningQuote(text []byte, position int) bool {
-	if r == OldestRule || text[position-1] != '=' {
+func IsOpeningQuote(text []byte, position int) bool {
+	if text[position-1] != '=' {
 		return false
 	}
 	next := findQuote(text, position+1)
-	if next < 0 || r == Format4Rule && text[next-1] == '=' || mayOpenString(text, position, next) || !isLineRemainder(text, next+1) {
+	if next < 0 || mayOpenString(text, position, next) || !isLineRemainder(text, next+1) {
 		return false
 	}
 	lineStart := bytes.LastIndexByte(text[:next], '\n') + 1

@@ -53,7 +53,7 @@ func scanLine(text []byte, visitString func(start, end int)) int {
 			isInFields = true
 		case '=':
 			if isInFields && position+1 < len(text) && text[position+1] == '"' {
-				if quote := linesplit.CurrentRule.FindStringEnd(text, position+2); quote >= 0 {
+				if quote := linesplit.FindStringEnd(text, position+2); quote >= 0 {
 					visitString(position+2, quote)
 					position = quote
 				}
