@@ -19,7 +19,6 @@ var directoryMutants = []mutant{
 	{"known turbines of a request are sent while its new ones have no shard", directoryTest, false, []substitution{
 		{"ingest/destinations.go", `return nil, 0, newError(Rejected, "a new turbine has no shard yet: %v; nothing was stored, send the batch again", err)`,
 			"routes, epoch, _ = b.writer.router.FindCachedRoutes(demands)\n\t\tb.bucket = append(b.bucket, 0)"},
-		{"ingest/destinations.go", "return b.omitUnroutedRows()", "return nil"},
 		{"ingest/writer.go", "lines := b.invalidLines\n", "if len(b.bucket) > 0 {\n\t\treturn newError(Unknown, \"incomplete\")\n\t}\n\tlines := b.invalidLines\n"},
 	}},
 	{"shard accepts the routes of an earlier directory epoch", "simulation.TestRouteThatARebuildHasFreedIsRefused", false, []substitution{
