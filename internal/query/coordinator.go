@@ -20,6 +20,8 @@ const (
 	maxStreams = 64
 	// maxHeldBytes is how much of a node's answer is held back in memory, so that a failure can still be retried.
 	maxHeldBytes = 128 << 10
+	// maxSpareHeldBytes replaces maxHeldBytes while the node has spare memory. It covers the panel of a large farm.
+	maxSpareHeldBytes = 8 << 20
 	// defaultMaxSpooledBytes is the same with a temporary file. A longer answer is resumed; see resumption.go.
 	defaultMaxSpooledBytes = 32 << 20
 	// maxOwnReadingShards is the number of shards up to which the coordinator decodes raw readings itself.
@@ -284,13 +286,14 @@ type stream struct {
 func (s *stream) run() {
 	s.output.mutex = &s.outputMutex
 	s.buffers.account = s.account
+	s.held.memory.budget = &s.service.memory
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			s.cancel(reportPanic(recovered))
 		}
 		s.output.unlock()
 		s.buffers.release()
-		s.held.file.Close()
+		s.held.discardPages()
 		if s.delivered != nil {
 			s.delivered.memory.release()
 		}
@@ -382,6 +385,11 @@ func (s *stream) writePage(page []byte, unfinished bool) error {
 		}
 	}
 	if s.decoder != nil && s.delivered == nil {
+		isSmall := len(s.shards) <= maxFanOut && s.heldBytes <= min(maxSpareHeldBytes, s.service.maxSpooledBytes)
+		if isSmall && s.held.memory.growIfSpare(len(page)) {
+			s.held.addPage(page, unfinished)
+			return nil
+		}
 		// The node's own replica fails only by damage, and its readings resume well. Sums may differ in rounding between replicas.
 		maySpool := s.heldBytes <= s.service.maxSpooledBytes && (s.node != s.service.config.Node || s.plan.operation == operationAggregate)
 		if maySpool && s.held.spoolPage(page, unfinished, s.service.memory.limitBytes) {

@@ -10,8 +10,9 @@ import (
 
 // heldPages is the start of a node's answer. The coordinator holds it back, so that a failure can still be retried.
 type heldPages struct {
-	pages []heldPage
-	file  spool.File
+	pages  []heldPage
+	memory reservation // Of the pages in memory beyond maxHeldBytes.
+	file   spool.File
 }
 
 type heldPage struct {
@@ -48,7 +49,12 @@ func (h *heldPages) drainPages(deliver func(page []byte, unfinished bool) error)
 		}
 		releaseBuffer(held.page)
 	}
-	h.pages = nil
-	h.file.Close()
+	h.discardPages()
 	return nil
+}
+
+func (h *heldPages) discardPages() {
+	h.pages = nil
+	h.memory.release()
+	h.file.Close()
 }

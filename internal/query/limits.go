@@ -56,7 +56,20 @@ func (r *reservation) grow(bytes int) error {
 	return nil
 }
 
+// growIfSpare records an optional allocation, and reports whether it did. Such allocations leave three quarters of the budget to others.
+func (r *reservation) growIfSpare(bytes int) bool {
+	if r.budget.readUsedBytes()+int64(bytes) > r.budget.limitBytes/4 {
+		return false
+	}
+	r.bytes += int64(bytes)
+	r.budget.node.ForceCharge(memory.Queries, int64(bytes))
+	return true
+}
+
 func (r *reservation) release() {
+	if r.bytes == 0 {
+		return
+	}
 	r.budget.node.Release(memory.Queries, r.bytes)
 	r.bytes = 0
 }
