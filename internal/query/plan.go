@@ -132,9 +132,6 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 	dst = directory.AppendConditions(wire.AppendUvarints(dst, uint64(p.now)), assigned.conditions)
 	dst = wire.AppendBool(dst, true) // It accepts packed pages.
 	dst = wire.AppendBool(dst, p.FiltersLabels)
-	if filter := aggregation.RemainderFilter; filter != nil {
-		dst = wire.AppendBytes(appendGrouping(dst, filter.Grouping), filter.Bits)
-	}
 	return dst
 }
 
@@ -205,12 +202,6 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 	}
 	if decoder.Len() > 0 {
 		p.FiltersLabels = decoder.Bool()
-	}
-	if decoder.Len() > 0 {
-		aggregation.RemainderFilter = &aggregate.BucketFilter{Grouping: decodeGrouping(&decoder), Bits: slices.Clone(decoder.Bytes())}
-		if len(aggregation.RemainderFilter.Bits) == 0 || aggregation.Grouping != nil {
-			decoder.Fail()
-		}
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -16,19 +16,18 @@ import (
 // A result travels from the shards to the coordinator in pages of records, also
 // within one node. docs/formats/query.md has the layout.
 const (
-	recordSource           = iota // The key of the series that follow in this page.
-	recordSeries                  // The name of a new series.
-	recordResumed                 // The name of the series that the previous page left unfinished.
-	recordReadings                // A chunk of the current series.
-	recordBuckets                 // A chunk of the current series.
-	recordText                    // A label name or value.
-	recordLatest                  // One reading for each of some series of the current source, which have the current names.
-	recordNames                   // The names of the series in the recordLatest that follow in this page.
-	recordScaledBuckets           // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
-	recordPackedReadings          // Like recordReadings; see packing.go.
-	recordPackedLatest            // Like recordLatest.
-	recordEarlierNames            // The index of a recordNames of this page, whose names become current.
-	recordRemainderBuckets        // Like recordScaledBuckets, with the aggregate.Bucket.Remainders after those bytes.
+	recordSource         = iota // The key of the series that follow in this page.
+	recordSeries                // The name of a new series.
+	recordResumed               // The name of the series that the previous page left unfinished.
+	recordReadings              // A chunk of the current series.
+	recordBuckets               // A chunk of the current series.
+	recordText                  // A label name or value.
+	recordLatest                // One reading for each of some series of the current source, which have the current names.
+	recordNames                 // The names of the series in the recordLatest that follow in this page.
+	recordScaledBuckets         // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
+	recordPackedReadings        // Like recordReadings; see packing.go.
+	recordPackedLatest          // Like recordLatest.
+	recordEarlierNames          // The index of a recordNames of this page, whose names become current.
 )
 
 const (
@@ -151,10 +150,6 @@ func (e *pageEncoder) appendBuckets(buckets []aggregate.Bucket, needed aggregate
 func appendBucketRecord(page []byte, buckets []aggregate.Bucket, needed aggregate.Statistics) []byte {
 	record := byte(recordBuckets)
 	for index := range buckets {
-		if buckets[index].HasRemainders() {
-			record = recordRemainderBuckets
-			break
-		}
 		if buckets[index].IsScaled || buckets[index].IsIntegralScaled {
 			record = recordScaledBuckets
 		}
@@ -166,10 +161,6 @@ func appendBucketRecord(page []byte, buckets []aggregate.Bucket, needed aggregat
 		page = binary.AppendUvarint(binary.AppendVarint(page, deltas.encode(bucket.Start)), bucket.Count)
 		if record != recordBuckets {
 			page = wire.AppendBool(wire.AppendBool(page, bucket.IsScaled), bucket.IsIntegralScaled)
-		}
-		if record == recordRemainderBuckets {
-			sumRemainder, integralRemainder := bucket.Remainders()
-			page = appendFloats(page, sumRemainder, integralRemainder)
 		}
 		if needed&aggregate.StatisticSum != 0 {
 			page = appendFloats(page, bucket.Sum)
@@ -271,7 +262,7 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 			if decoder.Err() == nil {
 				err = d.visitReadings(&d.series, d.timestamps, &d.values)
 			}
-		case (record == recordBuckets || record == recordScaledBuckets || record == recordRemainderBuckets) && d.visitBuckets != nil:
+		case (record == recordBuckets || record == recordScaledBuckets) && d.visitBuckets != nil:
 			d.decodeBuckets(&decoder, record)
 			if decoder.Err() == nil {
 				err = d.visitBuckets(&d.series, d.buckets)
@@ -323,9 +314,6 @@ func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, record byte) {
 		bucket.Count = decoder.Uvarint()
 		if record != recordBuckets {
 			bucket.IsScaled, bucket.IsIntegralScaled = decoder.Bool(), decoder.Bool()
-		}
-		if record == recordRemainderBuckets {
-			bucket.SetRemainders(decodeFloat(decoder), decodeFloat(decoder))
 		}
 		if needed&aggregate.StatisticSum != 0 {
 			bucket.Sum = decodeFloat(decoder)

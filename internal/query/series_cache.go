@@ -47,7 +47,7 @@ type seriesRecorder struct {
 func (p *plan) countCacheableBuckets() int64 {
 	span := uint64(min(p.Range.Max, time.Now().UnixNano()) - p.Range.Min)
 	switch {
-	case p.aggregation.Grouping != nil || p.aggregation.RemainderFilter != nil || p.isTimeWeighted() || span <= uint64(largeSpan) || span > 1<<62:
+	case p.aggregation.Grouping != nil || p.isTimeWeighted() || span <= uint64(largeSpan) || span > 1<<62:
 		return 0
 	case p.operation == operationWindows && p.windows.Function >= aggregate.WindowLatest && p.windows.Count > 1:
 		return int64(p.windows.Count)

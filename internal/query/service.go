@@ -78,14 +78,12 @@ type Service struct {
 		retries       prometheus.Counter
 		sharedAnswers prometheus.Counter
 	}
-	maxSpeculativeReadings uint64
 }
 
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
 	s := &Service{config: config, retryTimeout: defaultRetryTimeout, memory: memoryBudget{node: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Queries)}}
 	s.maxSpooledBytes = defaultMaxSpooledBytes
-	s.maxSpeculativeReadings = defaultMaxSpeculativeReadings
 	s.memory.longWorkerBytes.Store(initialLongWorkerBytes)
 	config.Queue.SetGate(admission.LongQuery, s.memory.hasSpareMemory)
 	s.results = cache.New[resultKey, *shardResult](config.Memory, cachePartitionCount)
@@ -145,48 +143,45 @@ func (s *Service) Aggregate(ctx context.Context, request Request, aggregation ag
 	return s.runGrouped(ctx, p, visit)
 }
 
+// errCancelingGroup reports that the results of a PromQL group's series cancel.
+var errCancelingGroup = errors.New("the series of a group cancel")
+
 // runGrouped merges the partial groups of all nodes, and then visits them.
 func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
 	p.isRepeatable = true
 	return RepeatAfterNodeFailure(ctx, p.Timeout, func(ctx context.Context) error {
 		startTime := time.Now()
-		var canceling *aggregate.CancelingBuckets
-		err := s.mergeGroups(ctx, *p, groupMerger{finishGroups: func(groups []*aggregate.Group) bool {
-			canceling = aggregate.FindCancelingBuckets(&p.aggregation, groups)
-			return canceling == nil
-		}}, visit)
-		if err != nil || canceling == nil {
+		if err := s.mergeGroups(ctx, *p, false, visit); !errors.Is(err, errCancelingGroup) {
 			return err
 		}
 		ctx, cancel := limitDuration(ctx, startTime, p.Timeout)
 		defer cancel()
-		return s.mergeCancelingGroups(ctx, p, canceling, visit)
+		return s.mergeGroups(ctx, *p, true, visit)
 	})
 }
 
-// groupMerger holds the steps in which the passes of a grouped query differ.
-type groupMerger struct {
-	// addSeries returns the group of series. It is nil if the nodes send groups.
-	addSeries func(series *Series, buckets []aggregate.Bucket) (key, name []byte)
-	// finishGroups reports whether the merged groups are the result.
-	finishGroups func([]*aggregate.Group) bool
-}
-
-// mergeGroups visits nothing before every node has answered.
-func (s *Service) mergeGroups(ctx context.Context, p plan, merger groupMerger, visit BucketsVisitor) error {
+// mergeGroups visits nothing before every node has answered. Prometheus adds the series of a group in one compensated sum, and
+// its conformance tests require that. So a PromQL group that cancels returns errCancelingGroup, unless isBySeries has the
+// nodes send each series.
+func (s *Service) mergeGroups(ctx context.Context, p plan, isBySeries bool, visit BucketsVisitor) error {
 	groups := groupTable{memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
+	grouping := p.aggregation.Grouping
+	if isBySeries {
+		p.aggregation.Grouping = &aggregate.Grouping{Without: true} // Only groups have a bucket for each window, so each series becomes one.
+		p.avoidsRelays = true
+	}
 	merge := func(series *Series, buckets []aggregate.Bucket) error {
 		key, name := series.Key, series.Name
-		if merger.addSeries != nil {
-			key, name = merger.addSeries(series, buckets)
+		if isBySeries {
+			key, name = grouping.FindGroup(key, name)
 		}
 		return groups.add(key, name, buckets, p.evaluation.Statistics())
 	}
 	return s.run(ctx, &p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
 		merged := groups.table.TakeGroups()
-		if !merger.finishGroups(merged) {
-			return nil
+		if !isBySeries && p.operation == operationWindows && p.aggregation.HasSum() && slices.ContainsFunc(merged, (*aggregate.Group).HasCancellation) {
+			return errCancelingGroup
 		}
 		return visitGroups(merged, func(series *Series, buckets []aggregate.Bucket) error {
 			return c.pacer.runPaced(c.ctx, func() error { return visit(series, buckets) })

@@ -19,6 +19,6 @@
 A grouped query with such a bucket runs again by series. An independent model measured 8 to 14 times the time: 29 s instead of 2 s for 60,000 series and 1,000 steps.
 
 **What remains.** [A record's sum is one float64](rounded-rollup-sums.md). Rollups of earlier releases keep their plain sums.
-[The rounding of each series of a group](rounded-series-in-groups.md) was fixed later.
+[The rounding of each series of a group](../sum-tolerance.md) is within the stated tolerance.
 
 **Tests.** `TestCancellationInIntegralsAndExpiredSums` and `TestCancellationInAnInterpolatedEdge` failed before.

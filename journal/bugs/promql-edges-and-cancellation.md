@@ -20,6 +20,6 @@ PromQL's groups are now summed again like native ones, without keeping the serie
 **Cost.** Native sums and means now also decode and send the extremes. A signed sensor whose sum is nearly 0 is read from its readings, and a grouped query with such a bucket runs twice. Neither was measured.
 
 **What remains.** A sum just short of the threshold can lose 6 of its 16 digits. A bound of 1,024 was rejected by arithmetic: a day of zero-mean noise at 2 Hz has a ratio near 1,700, so most days would bypass the rollups.
-[The rounding of each series of a group](rounded-series-in-groups.md), and [integrals and expired readings](cancellation-in-integrals.md), were fixed later.
+[The rounding of each series of a group](../sum-tolerance.md), and [integrals and expired readings](cancellation-in-integrals.md), were fixed later.
 
 **Test.** `TestCancellationInASum` and `TestCancellationInANativeSum`. `TestDominantEdgeReadingIsNotSubtractedFromASum` catches the planted fault that [long-queries.md](../long-queries.md) left uncaught.

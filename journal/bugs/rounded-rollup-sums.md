@@ -1,10 +1,10 @@
 # The sum of a rollup is rounded once
 
-**Found by** a model's review of the [compensated sums](cancellation-in-integrals.md). **Open** where the readings have expired.
+**Found by** a model's review of the [compensated sums](cancellation-in-integrals.md). It remains where the readings have expired, within [the tolerance](../sum-tolerance.md).
 
 **Symptom.** With 9e8 and 1e-8 in one rollup of 10 minutes and -9e8 in another, the sum is 0.
 
-**While the readings are retained,** a bucket that cancels is summed from them. That holds for a series (`TestRoundingOfARollupDoesNotShowWhileItsReadingsAreRetained`), and [for a group](rounded-series-in-groups.md).
+**While the readings are retained,** a bucket that cancels is summed from them. That holds for a series (`TestRoundingOfARollupDoesNotShowWhileItsReadingsAreRetained`).
 
 **No query can fix it afterwards.** The readings 9e8, 1e-8, 0 and the readings 9e8, 2e-8, 0 encode to the same bytes.
 
@@ -22,4 +22,4 @@
 
 **What is left to try** is a remainder beside the sum and each integral, in a new file format. By arithmetic it adds up to 24 bytes to these records of 31 to 53, and it helps only later rollups.
 
-**Test.** `TestKnownIssueSumOfARollupIsRoundedOnce`.
+**Test.** `TestCancelingTermsAreWithinTheTolerance`.

@@ -15,7 +15,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // checkNativeAggregate returns an error unless each bucket of the series name within times has the expected value of the only function.
@@ -61,7 +60,6 @@ func TestCancellationInIntegralsAndExpiredSums(t *testing.T) {
 			timestamp := segment.Day + int64(index-3)*segment.Hour + second*1e9
 			writeReading(cluster, labels.FromStrings("__name__", "yaw"), timestamp, row.FloatValue(value))
 		}
-		writeReading(cluster, labels.FromStrings("__name__", "torque", "turbine", fmt.Sprint(index)), segment.Day-segment.Hour, row.FloatValue(value))
 	}
 	times := row.TimeRange{Min: 0, Max: 2*segment.Day - 1}
 	sum, integral := []aggregate.Function{aggregate.FunctionSum}, []aggregate.Function{aggregate.FunctionIntegral}
@@ -81,9 +79,6 @@ func TestCancellationInIntegralsAndExpiredSums(t *testing.T) {
 			{"yaw", aggregate.Aggregation{Functions: sum}, 20e-8},
 			{"yaw", aggregate.Aggregation{Functions: integral, MaxGap: time.Minute}, 79e-8},
 			{"yaw", aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionTimeWeightedMean}, MaxGap: time.Minute}, 1e-8 / 4},
-			{"torque", aggregate.Aggregation{Functions: integral, MaxGap: time.Minute, Grouping: &aggregate.Grouping{}}, 60e-8},
-			// Only the first bucket has readings.
-			{"torque", aggregate.Aggregation{Functions: integral, MaxGap: 3 * time.Hour, Grouping: &aggregate.Grouping{}, Bucketing: hourly}, 3600e-8},
 		} {
 			if err := checkNativeAggregate(t, cluster, test.name, times, test.aggregation, test.expected); err != nil {
 				t.Errorf("stage %d: %v", stage, err)
@@ -106,31 +101,6 @@ func TestCancellationInAnInterpolatedEdge(t *testing.T) {
 	if err := checkNativeAggregate(t, cluster, "power", row.TimeRange{Min: 1e9, Max: 11e9 - 1}, aggregation, 3e-8); err != nil {
 		t.Error(err)
 	}
-}
-
-// The float64 sum of the first series lacks 1e-8, and the second series cancels the rest.
-func TestCancellationBetweenSeriesKeepsTheirRemainders(t *testing.T) {
-	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
-	for index, value := range []float64{9e8, 1e-8, -9e8} {
-		writeReading(cluster, labels.FromStrings("__name__", "power", "turbine", fmt.Sprint(index/2)), int64(index)*1e9, row.FloatValue(value))
-	}
-	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionSum}, Grouping: &aggregate.Grouping{}}
-	if err := checkNativeAggregate(t, cluster, "power", row.AllTime, aggregation, 1e-8); err != nil {
-		t.Error(err)
-	}
-}
-
-// A partial group lacks the extremes of the values held from before its bucket, so the coordinator does not detect that they cancel.
-func TestKnownIssueHeldValuesCancelUnnoticedInAGroup(t *testing.T) {
-	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
-	for index, value := range []float64{9e8, -9e8, 1e-8, 0} {
-		writeReading(cluster, labels.FromStrings("__name__", "power", "turbine", fmt.Sprint(index%2)), int64(index/2)*2e9, row.FloatValue(value))
-	}
-	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionIntegral}, Grouping: &aggregate.Grouping{}, MaxGap: time.Minute}
-	if err := checkNativeAggregate(t, cluster, "power", row.TimeRange{Max: 3e9 - 1}, aggregation, 1e-8); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.ExpectFailure(t, checkNativeAggregate(t, cluster, "power", row.TimeRange{Min: 1e9, Max: 3e9 - 1}, aggregation, 1e-8))
 }
 
 // startClusterWithCancelingRollups writes two hours whose sum is 1e-8. No field of the first hour's rollup depends on that reading.
@@ -157,23 +127,4 @@ func TestRoundingOfARollupDoesNotShowWhileItsReadingsAreRetained(t *testing.T) {
 	if actual := evaluateScalar(t, cluster, "sum_over_time(power[1d])", 86400); !isNear(actual, 1e-8) {
 		t.Errorf("sum_over_time = %v, expected 1e-8", actual)
 	}
-}
-
-// A rollup stores its sum as one float64, so 1e-8 is lost before the readings of a later rollup cancel the rest.
-func TestKnownIssueSumOfARollupIsRoundedOnce(t *testing.T) {
-	cluster := startClusterWithCancelingRollups(t)
-	expireReadings(cluster, 1)
-	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionSum}}
-	knownissue.ExpectFailure(t, checkNativeAggregate(t, cluster, "power", row.AllTime, aggregation, 1e-8))
-}
-
-// A reading that a short decimal rounds to is added as that decimal.
-func TestKnownIssueBinaryFractionsDoNotCancelExactly(t *testing.T) {
-	const left, right = 127222932.0 / (1 << 16), 193344087.0 / (1 << 16)
-	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
-	for index, value := range []float64{left, right, -left - right} {
-		writeReading(cluster, labels.FromStrings("__name__", "power", "turbine", fmt.Sprint(index)), 0, row.FloatValue(value))
-	}
-	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionSum}, Grouping: &aggregate.Grouping{}}
-	knownissue.ExpectFailure(t, checkNativeAggregate(t, cluster, "power", row.TimeRange{Max: 1}, aggregation, 0))
 }

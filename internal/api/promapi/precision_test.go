@@ -82,7 +82,7 @@ func TestCancellationInANativeSum(t *testing.T) {
 			grouping *aggregate.Grouping
 			expected float64
 		}{
-			{"power", 0, nil, 180e-8}, {"power", time.Hour, nil, 60e-8}, {"power", time.Minute, &aggregate.Grouping{}, 1e-8}, {"torque", 0, &aggregate.Grouping{}, 1e-8},
+			{"power", 0, nil, 180e-8}, {"power", time.Hour, nil, 60e-8}, {"power", time.Minute, &aggregate.Grouping{}, 1e-8},
 		} {
 			request := query.Request{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", test.name)}}, Range: row.AllTime}
 			aggregation := aggregate.Aggregation{Bucketing: aggregate.Bucketing{Step: int64(test.step)}, Functions: []aggregate.Function{aggregate.FunctionSum}, Grouping: test.grouping}

@@ -117,8 +117,6 @@ type Aggregation struct {
 	Linear bool
 	// IntegralUnit is the time unit of FunctionIntegral. Zero means one hour.
 	IntegralUnit time.Duration
-	// RemainderFilter selects the buckets that get Bucket.Remainders. It is nil if there is a Grouping.
-	RemainderFilter *BucketFilter
 }
 
 // Grouping combines the series that agree in Labels or, if Without is set, in all other labels.
@@ -146,11 +144,6 @@ func (a *Aggregation) HasSum() bool {
 // HasIntegral reports whether Functions has the integral or the time-weighted mean.
 func (a *Aggregation) HasIntegral() bool {
 	return slices.Contains(a.Functions, FunctionIntegral) || slices.Contains(a.Functions, FunctionTimeWeightedMean)
-}
-
-// HasCancellation reports whether values of opposite signs may have made the rounding of one of Functions substantial in bucket.
-func (a *Aggregation) HasCancellation(bucket *Bucket) bool {
-	return a.HasSum() && hasSumCancellation(bucket) || a.HasIntegral() && hasIntegralCancellation(bucket)
 }
 
 func (a *Aggregation) validate() error {

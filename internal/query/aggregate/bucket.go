@@ -18,11 +18,9 @@ type Bucket struct {
 	Integral, CoveredNanoseconds float64
 	// IsIntegralScaled means that Integral was multiplied by rollup.OverflowScale, because it would overflow.
 	IsIntegralScaled bool
-	// hasRemainders means that the compensations hold the Remainders of a series.
-	hasRemainders bool
 	// The compensations are the rounding errors of Sum and Integral in mergeBucket. GroupTable.TakeGroups adds them.
 	compensation, integralCompensation float64
-	// integratedSpan covers the integrated values that Min and Max may not: those of other buckets' readings, and the means of merged buckets.
+	// integratedSpan covers the integrated values that Min and Max may not: those of other buckets' readings.
 	integratedSpan valueSpan
 }
 
@@ -77,8 +75,6 @@ func (b *Bucket) mergeBucket(other *Bucket, needed Statistics) {
 	}
 	b.SineSum += other.SineSum
 	b.CosineSum += other.CosineSum
-	b.integratedSpan.addValue(b.computeTimeWeightedMean())
-	b.integratedSpan.addValue(other.computeTimeWeightedMean())
 	_, b.integralCompensation = kahansum.Inc(other.Integral, b.Integral, b.integralCompensation)
 	b.addIntegral(other.Integral, other.IsIntegralScaled)
 	b.CoveredNanoseconds += other.CoveredNanoseconds

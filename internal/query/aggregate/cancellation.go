@@ -97,7 +97,15 @@ func (e *Evaluator) visitFinestRecords(times row.TimeRange, visit func(*rollup.R
 
 func hasSumCancellation(bucket *Bucket) bool { return HasCancellation(&bucket.Summary) }
 
-func needsExactSum(bucket *Bucket) bool { return bucket.hasRemainders || hasSumCancellation(bucket) }
+// HasCancellation reports whether the sum of one of the group's buckets has cancellation.
+func (g *Group) HasCancellation() bool {
+	for index := range g.Buckets {
+		if hasSumCancellation(&g.Buckets[index]) {
+			return true
+		}
+	}
+	return false
+}
 
 // correctBuckets passes runs of buckets to correct, which together hold all for which hasCancellation is true.
 func correctBuckets(buckets []Bucket, hasCancellation func(*Bucket) bool, correct func([]Bucket) error) error {
@@ -156,9 +164,6 @@ func (e *Evaluator) sumBuckets(buckets []Bucket) error {
 			if total := sum.ComputeTotal(); rollup.IsFinite(total) {
 				current.Sum = total
 			}
-		}
-		if readingCount == current.Count && current.hasRemainders {
-			current.compensation = sum.ComputeRemainder(current.Sum)
 		}
 	})
 }

@@ -270,16 +270,13 @@ func (e *Evaluator) flushBuckets() error {
 		return nil
 	}
 	e.buckets = buckets[:0]
-	if filter := e.plan.aggregation.RemainderFilter; filter != nil {
-		e.markFilteredBuckets(buckets, filter)
-	}
 	if e.windower == nil && e.plan.needsSum() {
-		if err := correctBuckets(buckets, needsExactSum, e.sumBuckets); err != nil {
+		if err := correctBuckets(buckets, hasSumCancellation, e.sumBuckets); err != nil {
 			return err
 		}
 	}
 	if e.plan.aggregation.HasIntegral() {
-		if err := correctBuckets(buckets, needsExactIntegral, e.integrateBuckets); err != nil {
+		if err := correctBuckets(buckets, hasIntegralCancellation, e.integrateBuckets); err != nil {
 			return err
 		}
 	}

@@ -17,10 +17,6 @@ func hasIntegralCancellation(bucket *Bucket) bool {
 	return !bucket.IsIntegralScaled && span.mayCancelMean(bucket.computeTimeWeightedMean())
 }
 
-func needsExactIntegral(bucket *Bucket) bool {
-	return bucket.hasRemainders && !bucket.IsIntegralScaled || hasIntegralCancellation(bucket)
-}
-
 // integrator computes the integrals of consecutive buckets of one series again, with compensation.
 type integrator struct {
 	plan *Plan
@@ -39,7 +35,7 @@ func (e *Evaluator) integrateBuckets(buckets []Bucket) error {
 	exact := integrator{plan: e.plan}
 	var targets []*Bucket
 	for index := range buckets {
-		if bucket := &buckets[index]; needsExactIntegral(bucket) {
+		if bucket := &buckets[index]; hasIntegralCancellation(bucket) {
 			targets = append(targets, bucket)
 			exact.bounds = append(exact.bounds, e.locateReadings(bucket))
 		}
@@ -53,13 +49,8 @@ func (e *Evaluator) integrateBuckets(buckets []Bucket) error {
 		exact.addInterval(math.MaxInt64, 0)
 	}
 	for index, bucket := range targets {
-		sum := &exact.sums[index]
-		if total := sum.Total(); rollup.IsFinite(total) && hasIntegralCancellation(bucket) {
+		if total := exact.sums[index].Total(); rollup.IsFinite(total) {
 			bucket.Integral = total / 1e9
-		}
-		if bucket.hasRemainders {
-			sum.AddProduct(bucket.Integral, -1e9)
-			bucket.integralCompensation = sum.Total() / 1e9
 		}
 	}
 	return nil

@@ -47,7 +47,7 @@ func (p *Plan) Statistics() Statistics { return p.statistics }
 
 // SuitsWindowCache reports whether Evaluator.SummarizeRecent may serve the plan.
 func (p *Plan) SuitsWindowCache() bool {
-	if p.statistics&(StatisticDirection|StatisticIntegral) != 0 || p.aggregation.RemainderFilter != nil {
+	if p.statistics&(StatisticDirection|StatisticIntegral) != 0 {
 		return false
 	}
 	return !p.HasWindows() || p.windows.Count == 1 && p.windows.Function >= WindowCount && p.windows.Function <= WindowLast

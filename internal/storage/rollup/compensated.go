@@ -48,14 +48,8 @@ func (s *DecimalSum) AddNumber(number Number, factor float64) {
 }
 
 // ComputeTotal returns NaN if a number is not finite, or the sum overflows.
-func (s *DecimalSum) ComputeTotal() float64 { return s.ComputeRemainder(0) }
-
-// ComputeRemainder is ComputeTotal for the exact sum minus rounded.
-func (s *DecimalSum) ComputeRemainder(rounded float64) float64 {
+func (s *DecimalSum) ComputeTotal() float64 {
 	var exact, term, operand big.Rat
-	if exact.SetFloat64(-rounded) == nil {
-		return math.NaN()
-	}
 	for scale, part := range s {
 		if !IsFinite(part.Total()) {
 			return math.NaN()
