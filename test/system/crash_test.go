@@ -2,6 +2,8 @@ package system
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -43,12 +45,11 @@ func findBusiestShard(t *testing.T, cluster *harness.Cluster) uint32 {
 }
 
 // waitUntilTargetLeads waits until the target leads and every replica has caught up.
-// If the target is not running, it calls restart.
-func (c *crashTest) waitUntilTargetLeads(restart func()) {
+func (c *crashTest) waitUntilTargetLeads() {
 	checkCaughtUp := c.cluster.NewCatchUpCheck()
 	c.cluster.WaitUntil(c.target.Name+" leads again", func() error {
 		if !c.target.IsRunning() {
-			restart()
+			c.t.Fatalf("%s ended with %v before it led again", c.target.Name, c.target.ExitState())
 		}
 		if err := checkCaughtUp(); err != nil {
 			return err
@@ -69,11 +70,6 @@ func (c *crashTest) waitForCrash(step string, provoke func()) {
 		provoke()
 		return errors.New("it is still running")
 	})
-	c.requireCrashAt(step)
-}
-
-// requireCrashAt requires that step ended the target's latest process.
-func (c *crashTest) requireCrashAt(step string) {
 	if !strings.Contains(c.target.ReadProcessLog(), "failpoint reached: "+step) {
 		c.t.Fatalf("%s ended with %v before it reached %s", c.target.Name, c.target.ExitState(), step)
 	}
@@ -94,17 +90,13 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 			// Without the background load and deletions, little is sealed before the target leads again.
 			c.background.Pause()
 			c.recorder.SetDeletionsPaused(true)
-			restartWithFailpoint := func() {
-				c.cluster.WaitUntilCaughtUp()
-				c.target.Kill()
-				c.target.StartExpectingExit("SENSORLOG_FAILPOINT=" + step + ":2")
-			}
-			restartWithFailpoint()
-			c.waitUntilTargetLeads(func() { // A crash at step as a follower does not count.
-				c.requireCrashAt(step)
-				c.target.Start() // Otherwise the replay of its WAL could reach step at every start.
-				restartWithFailpoint()
-			})
+			c.cluster.WaitUntilCaughtUp()
+			c.target.Kill()
+			// The replay of the WAL and the catch-up also reach step, so the failpoint is armed only once the target leads.
+			armFile := filepath.Join(t.TempDir(), "armed")
+			c.target.StartExpectingExit("SENSORLOG_FAILPOINT="+step+":2", "SENSORLOG_FAILPOINT_ARM_FILE="+armFile)
+			c.waitUntilTargetLeads()
+			requireNoError(t, os.WriteFile(armFile, nil, 0o600))
 			lagging, acknowledging := c.peers[0], c.peers[1]
 			lagging.Kill()
 			c.background.Resume()
@@ -136,7 +128,7 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 func TestFollowerCrashesAtEachStepOfReplacingUncommittedEntries(t *testing.T) {
 	c := startCrashTest(t)
 	for _, step := range append([]string{failpoint.BeforeManifestSwitch, failpoint.AfterManifestSwitch}, receiverOnlySteps...) {
-		c.waitUntilTargetLeads(func() { t.Fatalf("%s is not running", c.target.Name) })
+		c.waitUntilTargetLeads()
 		c.recordFault("deposed leader "+c.target.Name+" crashes at "+step, func() {
 			// The isolated leader appends entries that never commit, and its successor seals others at their indexes.
 			c.cluster.Isolate(c.target)

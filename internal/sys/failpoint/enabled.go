@@ -15,12 +15,13 @@ import (
 var (
 	selectedName, countText, _ = strings.Cut(os.Getenv("SENSORLOG_FAILPOINT"), ":")
 	reachedCount               atomic.Int64
+	armFile                    = os.Getenv("SENSORLOG_FAILPOINT_ARM_FILE")
 	stallFile                  = os.Getenv("SENSORLOG_FAILPOINT_STALL_FILE")
 )
 
 // Reach marks a step at which a test may kill the process.
 func Reach(name string) {
-	if name != selectedName {
+	if name != selectedName || armFile != "" && !fileExists(armFile) {
 		return
 	}
 	count, _ := strconv.ParseInt(countText, 10, 64) // Without a count, the first time.
@@ -38,10 +39,12 @@ func Stall() { waitWhileExists(stallFile) }
 func StallFlush() { waitWhileExists(stallFile + ".flush") }
 
 func waitWhileExists(path string) {
-	for stallFile != "" {
-		if _, err := os.Stat(path); err != nil {
-			return
-		}
+	for stallFile != "" && fileExists(path) {
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+func fileExists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }

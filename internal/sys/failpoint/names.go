@@ -1,7 +1,9 @@
 // Package failpoint lets crash tests kill the process at a named step. A binary
 // built with the failpoints tag sends itself SIGKILL when it reaches the step in
-// SENSORLOG_FAILPOINT=name[:count] for the count-th time, and blocks WAL writes
-// while the file in SENSORLOG_FAILPOINT_STALL_FILE exists, and flushes while that path with ".flush" does. Other builds contain no checks.
+// SENSORLOG_FAILPOINT=name[:count] for the count-th time. If SENSORLOG_FAILPOINT_ARM_FILE
+// is set, it counts only while that file exists. It blocks WAL writes while the file in
+// SENSORLOG_FAILPOINT_STALL_FILE exists, and flushes while that path with ".flush" does.
+// Other builds contain no checks.
 package failpoint
 
 // The steps of building, swapping, sending and installing a segment.
