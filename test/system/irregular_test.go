@@ -47,15 +47,30 @@ func TestIrregularLinesAtTheSeriesLimit(t *testing.T) {
 	for _, index := range s.random.Perm(len(faults))[:episodeCount] {
 		s.runEpisode(faults[index])
 	}
-	cluster.WaitUntil("the gateways have made every kind of operation", func() error {
-		requireNoError(t, gateways.Err())
-		return checkIrregularCounts(gateways.CountOperations())
-	})
+	waitForIrregularCounts(t, cluster, gateways)
 	err := gateways.Finish(harness.Timeout)
 	t.Logf("irregular operations: %v", gateways.CountOperations())
 	requireNoError(t, err)
 	s.finishAndVerify()
 	requireNoError(t, gateways.VerifyAllNodes(cluster.URLs(), harness.Timeout))
+}
+
+// waitForIrregularCounts waits until the gateways have made every kind of operation. The series limit is reached after about 1,300 writes,
+// however long those take, so the number of writes bounds the wait, and the timeout applies to each step of it.
+func waitForIrregularCounts(t *testing.T, cluster *harness.Cluster, gateways *irregular.Workload) {
+	const maxWriteCount, writesPerStep = 4000, 200
+	initialCount := gateways.CountOperations()["write"]
+	for target := writesPerStep; target <= maxWriteCount; target += writesPerStep {
+		cluster.WaitUntil("the gateways have made every kind of operation, or further writes", func() error {
+			requireNoError(t, gateways.Err())
+			counts := gateways.CountOperations()
+			if counts["write"]-initialCount >= target {
+				return nil
+			}
+			return checkIrregularCounts(counts)
+		})
+	}
+	requireNoError(t, checkIrregularCounts(gateways.CountOperations()))
 }
 
 func checkIrregularCounts(counts map[string]int) error {
