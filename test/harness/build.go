@@ -13,6 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const (
+	binaryVariable          = "SENSORLOG_TEST_BINARY"
+	failpointBinaryVariable = "SENSORLOG_TEST_FAILPOINT_BINARY"
+)
+
 var (
 	buildReleaseBinary   = sync.OnceValues(func() (string, error) { return buildBinary("") })
 	buildFailpointBinary = sync.OnceValues(func() (string, error) { return buildBinary("failpoints") })
@@ -22,14 +27,31 @@ var (
 // test process. SENSORLOG_TEST_BINARY names an executable to use instead.
 func Binary(t testing.TB) string {
 	t.Helper()
-	return resolveBinary(t, "SENSORLOG_TEST_BINARY", buildReleaseBinary)
+	return resolveBinary(t, binaryVariable, buildReleaseBinary)
 }
 
 // FailpointBinary is Binary with the build tag "failpoints".
 // SENSORLOG_TEST_FAILPOINT_BINARY names an executable to use instead.
 func FailpointBinary(t testing.TB) string {
 	t.Helper()
-	return resolveBinary(t, "SENSORLOG_TEST_FAILPOINT_BINARY", buildFailpointBinary)
+	return resolveBinary(t, failpointBinaryVariable, buildFailpointBinary)
+}
+
+// ExportBinaries builds both executables and sets their variables, so that child processes do not build them again.
+func ExportBinaries() error {
+	for variable, build := range map[string]func() (string, error){binaryVariable: buildReleaseBinary, failpointBinaryVariable: buildFailpointBinary} {
+		if os.Getenv(variable) != "" {
+			continue
+		}
+		path, err := build()
+		if err == nil {
+			err = os.Setenv(variable, path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func resolveBinary(t testing.TB, variable string, build func() (string, error)) string {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -39,8 +40,8 @@ const (
 
 var (
 	client = apiclient.New(10 * time.Second)
-	// clusterSemaphore limits how many clusters run at once on a machine with many cores.
-	clusterSemaphore = make(chan struct{}, 4)
+	// clusterSemaphore leaves four cores for each cluster of this process, or all cores for a single one.
+	clusterSemaphore = make(chan struct{}, max(1, runtime.NumCPU()/4))
 )
 
 // runInParallel is t.Parallel within clusterSemaphore.
