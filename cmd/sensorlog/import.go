@@ -26,9 +26,10 @@ type importCommand struct {
 	Files          []string      `arg:"" name:"file" help:"CSV, line protocol or Parquet files, plain or compressed; - is standard input."`
 	DryRun         bool          `help:"Show the layout and the summary, and write nothing."`
 	Rejected       string        `type:"path" placeholder:"FILE" help:"New file that lists every rejected row; the summary shows the first 20."`
-	Restart        bool          `env:"-" help:"Start anew instead of resuming an interrupted import, and overwrite what was corrected since an earlier one."`
+	OnConflict     string        `env:"-" enum:"stop,keep,overwrite" default:"stop" help:"If the cluster has another value for a reading: stop before the first write, keep the stored value, or overwrite it."`
+	Restart        bool          `env:"-" help:"Start anew instead of resuming an interrupted import."`
 	StateDirectory string        `type:"path" placeholder:"DIR" help:"Directory for the state of imports (default: in the user's cache directory)."`
-	Timeout        time.Duration `default:"5m" help:"Time to retry one batch before giving up."`
+	Timeout        time.Duration `default:"5m" help:"Time to retry one batch or read before giving up."`
 	importer.Options
 }
 
@@ -50,7 +51,7 @@ func newProgressBar(description string, totalBytes int64) *progressbar.ProgressB
 
 func (c *importCommand) Run(ctx context.Context, parsed *kong.Context) (err error) {
 	c.OmitsMeasurement = c.Measurement == "" && slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool { return element.Flag != nil && element.Flag.Name == "measurement" })
-	config := importer.Config{Paths: c.Files, Options: c.Options, Restart: c.Restart, Timeout: c.Timeout, Log: os.Stderr}
+	config := importer.Config{Paths: c.Files, Options: c.Options, OnConflict: importer.ConflictPolicy(c.OnConflict), Restart: c.Restart, Timeout: c.Timeout, Log: os.Stderr}
 	if !c.DryRun {
 		if err := c.connectCluster(ctx, &config); err != nil {
 			return err
@@ -109,18 +110,6 @@ func (c *importCommand) connectCluster(ctx context.Context, config *importer.Con
 		return fmt.Errorf("--url is not a sensorlog node: %w", err)
 	}
 	config.ClusterID = fmt.Sprint(cluster.Hash())
-	if origin := cluster; origin.RestoredFrom != "" {
-		status, err := c.fetchStatus(ctx)
-		if err != nil {
-			return err
-		}
-		// A node of an earlier release reports no OriginIDs.
-		for _, originID := range slices.Compact(append([]string{cluster.RestoredFrom}, status.OriginIDs...)) {
-			origin.ID = originID // A restore keeps the layout.
-			config.OriginClusterIDs = append(config.OriginClusterIDs, fmt.Sprint(origin.Hash()))
-		}
-	}
-	config.FetchReadingsFloor = c.fetchReadingsFloor
 	config.StateDirectory = c.StateDirectory
 	if c.StateDirectory == "" {
 		cacheDirectory, err := os.UserCacheDir()

@@ -306,16 +306,16 @@ func TestInterruptedImportResumes(t *testing.T) {
 	}
 
 	f.cluster.Nodes[2].Kill()
-	f.requireFailure("same command resumes", "import", "--url", startFailingProxy(f, "1"), "--timeout", "3s", "m.csv")
-	f.requireOutput("Resuming", "import", "m.csv")
+	f.requireFailure("same command resumes", "import", keepFlag, "--url", startFailingProxy(f, "1"), "--timeout", "3s", "m.csv")
+	f.requireOutput("Resuming", "import", keepFlag, "m.csv")
 	if actual, expected := countValues(), map[any]int{1.0: rowCount - 2, 2.0: 2}; !maps.Equal(actual, expected) {
 		t.Errorf("after resuming, the counts by value are %v, expected %v", actual, expected)
 	}
-	f.requireOutput("Skipped 2 readings", "import", "m.csv")
+	f.requireFailure("other values for 2 readings", "import", "m.csv")
 	if actual, expected := countValues(), map[any]int{1.0: rowCount - 2, 2.0: 2}; !maps.Equal(actual, expected) {
 		t.Errorf("after a repetition, the counts by value are %v, expected %v", actual, expected)
 	}
-	f.runCommand("import", "--restart", "m.csv")
+	f.runCommand("import", overwriteFlag, "m.csv")
 	if actual, expected := countValues(), map[any]int{1.0: rowCount}; !maps.Equal(actual, expected) {
 		t.Errorf("after a second import, the counts by value are %v, expected %v", actual, expected)
 	}

@@ -49,7 +49,7 @@ func TestReadableExportsImportBack(t *testing.T) {
 	const all = `{__name__!=""}`
 	for name, flags := range map[string][]string{"long.csv": nil, "wide.csv": {"--wide"}} {
 		f.runCommand(append([]string{"export", all, "--timestamps", "rfc3339", "--time-zone", "Asia/Kolkata", "-o", name}, flags...)...)
-		f.requireOutput("Wrote 3 readings in 2 series", "import", name)
+		f.requireOutput("Wrote 0 readings in 2 series from", "import", name)
 		f.requireCount(all, 3)
 	}
 }

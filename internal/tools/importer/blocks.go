@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"sync"
 	"unicode/utf8"
@@ -35,6 +36,19 @@ type block struct {
 	emptyRowCount              int64 // Valid rows without a value.
 	rejected                   Findings
 	endOffset                  int64
+}
+
+// allRows yields each row with its line.
+func (b *block) allRows() iter.Seq2[int64, row.Row] {
+	return func(yield func(int64, row.Row) bool) {
+		rest := b.rows
+		for _, line := range b.lines {
+			var current row.Row
+			if current, rest = row.NextRow(rest); !yield(line, current) {
+				return
+			}
+		}
+	}
 }
 
 var blockPool = sync.Pool{New: func() any { return &block{} }}

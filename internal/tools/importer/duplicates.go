@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,87 +15,53 @@ const (
 	// maxCandidateWeight bounds the memory of the search. A reading weighs 1, about 50 bytes.
 	maxCandidateWeight = 4 << 20
 	candidateRowWeight = 4
-	// maxCachedIndexes bounds the cache of row layouts.
-	maxCachedIndexes = 8 << 20
+	// lineBits is the part of a position that holds the line.
+	lineBits = 40
 )
 
-// duplicateFinder counts the readings of an import that overwrite an earlier one, without
+// position orders the rows of all files of an import. It is never 0.
+type position int64
+
+func newPosition(fileIndex int, line int64) position {
+	return position(fileIndex)<<lineBits + position(line)
+}
+
+func (p position) fileIndex() int { return int(p >> lineBits) }
+func (p position) line() int64    { return int64(p & (1<<lineBits - 1)) }
+
+// duplicateFinder finds the final value of each reading that occurs more than once in an import, without
 // keeping the readings. The first pass notes the time range of each series; only a reading inside
 // that range can be a duplicate. If there are such candidates, a second pass compares their values.
 type duplicateFinder struct {
-	indexBySeries map[xxh3.Uint128]uint32
-	ranges        []row.TimeRange // By series index.
-	// layouts maps a row's key and names to its series indexes, so most rows take one lookup.
-	layouts          map[xxh3.Uint128][]uint32
-	cachedIndexCount int
-	seriesName       []byte
-
+	index *seriesIndex
 	// candidates is keyed by hashRow and then by series index, so a row costs one cache miss.
 	candidates      map[uint64]map[uint32]occurrence
 	candidateWeight int
 	candidateLimit  int
 	uncheckedCount  int64
-	// The position of the last candidate, where the second pass ends.
-	lastFile *file
-	lastLine int64
+	lastCandidate   position // Where the second pass ends.
 }
 
-// occurrence is the latest value of a candidate in the second pass. Its line is 0 before the first.
+// occurrence is the latest value of a candidate in the second pass. Its position is 0 before the first.
 type occurrence struct {
 	valueHash uint64
-	line      int64
+	position  position
 }
 
-func newDuplicateFinder() *duplicateFinder {
-	return &duplicateFinder{
-		indexBySeries: map[xxh3.Uint128]uint32{}, layouts: map[xxh3.Uint128][]uint32{},
-		candidates: map[uint64]map[uint32]occurrence{}, candidateLimit: maxCandidateWeight,
-	}
-}
-
-// resolveSeries returns the series index of each field of a row.
-func (d *duplicateFinder) resolveSeries(current row.Row) []uint32 {
-	key, names := current.Names()
-	layoutHash := xxh3.Hash128Seed(names, xxh3.Hash(key))
-	indexes, found := d.layouts[layoutHash]
-	if found {
-		return indexes
-	}
-	for len(names) > 0 {
-		var name []byte
-		name, names = row.NextName(names)
-		d.seriesName = append(row.AppendName(d.seriesName[:0], name), key...)
-		seriesHash := xxh3.Hash128(d.seriesName)
-		index, found := d.indexBySeries[seriesHash]
-		if !found {
-			index = uint32(len(d.ranges))
-			d.indexBySeries[seriesHash], d.ranges = index, append(d.ranges, row.TimeRange{Min: math.MaxInt64, Max: math.MinInt64})
-		}
-		indexes = append(indexes, index)
-	}
-	const entryOverhead = 16 // In indexes.
-	d.cachedIndexCount += len(indexes) + entryOverhead
-	if d.cachedIndexCount > maxCachedIndexes {
-		clear(d.layouts)
-		d.cachedIndexCount = 0
-	}
-	d.layouts[layoutHash] = indexes
-	return indexes
+func newDuplicateFinder(index *seriesIndex) *duplicateFinder {
+	return &duplicateFinder{index: index, candidates: map[uint64]map[uint32]occurrence{}, candidateLimit: maxCandidateWeight}
 }
 
 func hashRow(key []byte, timestamp int64) uint64 { return xxh3.HashSeed(key, uint64(timestamp)) }
 
 // noteBlock is the first pass.
-func (d *duplicateFinder) noteBlock(origin *file, b *block) {
-	rows := b.rows
-	for _, line := range b.lines {
-		var current row.Row
-		current, rows = row.NextRow(rows)
+func (d *duplicateFinder) noteBlock(fileIndex int, b *block) {
+	for line, current := range b.allRows() {
 		timestamp := current.Timestamp()
-		indexes := d.resolveSeries(current)
+		indexes := d.index.resolveRow(current)
 		var candidates map[uint32]occurrence
 		for _, series := range indexes {
-			times := &d.ranges[series]
+			times := &d.index.series[series].times
 			switch {
 			case !times.Contains(timestamp):
 				times.Min = min(times.Min, timestamp)
@@ -106,8 +71,7 @@ func (d *duplicateFinder) noteBlock(origin *file, b *block) {
 			default:
 				if candidates == nil {
 					candidates = d.defineCandidateRow(current, len(indexes))
-					d.lastFile = origin
-					d.lastLine = line
+					d.lastCandidate = newPosition(fileIndex, line)
 				}
 				d.candidateWeight -= len(candidates)
 				candidates[series] = occurrence{}
@@ -126,6 +90,12 @@ func (d *duplicateFinder) defineCandidateRow(current row.Row, fieldCount int) ma
 	return d.candidates[hash]
 }
 
+// findOccurrences returns the last known occurrence of each candidate of a row by its series index, or nil.
+func (d *duplicateFinder) findOccurrences(current row.Row) map[uint32]occurrence {
+	key, _ := current.Names()
+	return d.candidates[hashRow(key, current.Timestamp())]
+}
+
 // isCandidate is the rowFilter of the second pass.
 func (d *duplicateFinder) isCandidate(key []byte, timestamp int64) bool {
 	return d.candidates[hashRow(key, timestamp)] != nil
@@ -135,18 +105,18 @@ var errSearchComplete = errors.New("the search is complete")
 
 // compareCandidates is the second pass. It fills in the summary's duplicates.
 func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, summary *Summary) error {
-	summary.SeriesCount = len(d.ranges)
 	summary.UncheckedCount = d.uncheckedCount
-	for _, current := range files[:slices.Index(files, d.lastFile)+1] {
+	if d.lastCandidate == 0 {
+		return nil
+	}
+	for fileIndex, current := range files[:d.lastCandidate.fileIndex()+1] {
 		err := current.visitBlocks(ctx, d.isCandidate, func(b *block) error {
-			lines := b.lines
-			if current == d.lastFile {
-				count, _ := slices.BinarySearch(lines, d.lastLine+1)
-				lines = lines[:count]
-			}
-			d.compareRows(b.rows, lines, current.input.path, len(files) == 1, summary)
-			if current == d.lastFile && slices.Contains(lines, d.lastLine) {
-				return errSearchComplete
+			for line, parsed := range b.allRows() {
+				at := newPosition(fileIndex, line)
+				d.compareRow(parsed, at, files, summary)
+				if at == d.lastCandidate {
+					return errSearchComplete
+				}
 			}
 			return nil
 		})
@@ -157,51 +127,75 @@ func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, 
 	return nil
 }
 
-func (d *duplicateFinder) compareRows(rows []byte, lines []int64, path string, isOnlyFile bool, summary *Summary) {
-	for _, line := range lines {
-		var current row.Row
-		current, rows = row.NextRow(rows)
-		indexes := d.resolveSeries(current)
-		isChanged := false
-		key, names := current.Names()
-		candidates := d.candidates[hashRow(key, current.Timestamp())]
-		for cursor := current.Values(); cursor.Next(); {
-			var name []byte
-			name, names = row.NextName(names)
-			previous, found := candidates[indexes[cursor.Field]]
-			if !found {
-				continue
-			}
-			latest := occurrence{hashValue(cursor.Value), line}
-			candidates[indexes[cursor.Field]] = latest
-			if previous.line == 0 {
-				continue
-			}
-			if previous.valueHash == latest.valueHash {
-				summary.RepeatedCount++
-				continue
-			}
-			summary.ChangedCount++
-			if isChanged {
-				continue
-			}
-			isChanged = true
-			earlier := "an earlier value"
-			if isOnlyFile {
-				earlier = fmt.Sprint("the value of line ", previous.line)
-			}
-			summary.Overwriting.addFrom(path, Findings{1, []Finding{{Line: line, Message: fmt.Sprintf("%.64q is %.64s, which overwrites %s", name, cursor.Value, earlier)}}})
+func (d *duplicateFinder) compareRow(current row.Row, at position, files []*file, summary *Summary) {
+	indexes, candidates := d.index.resolveRow(current), d.findOccurrences(current)
+	isChanged := false
+	for cursor := current.Values(); cursor.Next(); {
+		series := indexes[cursor.Field]
+		previous, found := candidates[series]
+		if !found {
+			continue
 		}
+		latest := occurrence{hashValue(cursor.Value), at}
+		candidates[series] = latest
+		if previous.position == 0 {
+			continue
+		}
+		if previous.valueHash == latest.valueHash {
+			summary.RepeatedCount++
+			continue
+		}
+		summary.ChangedCount++
+		if isChanged {
+			continue
+		}
+		isChanged = true
+		earlier := "an earlier value"
+		if len(files) == 1 {
+			earlier = fmt.Sprint("the value of line ", previous.position.line())
+		}
+		message := fmt.Sprintf("%.64q is %.64s, which overwrites %s", d.index.series[series].field.Value(), cursor.Value, earlier)
+		summary.Overwriting.addFrom(files[at.fileIndex()].input.path, Findings{1, []Finding{{Line: at.line(), Message: message}}})
 	}
 }
 
+// markOverwritten adds to omitted the readings of b that a later row overwrites. If they were written, an interruption
+// could leave them in the cluster, and the next run would report a conflict.
+func (d *duplicateFinder) markOverwritten(fileIndex int, b *block, omitted readingMask) {
+	if d.lastCandidate == 0 {
+		return
+	}
+	readingIndex := 0
+	for line, current := range b.allRows() {
+		indexes, occurrences := d.index.resolveRow(current), d.findOccurrences(current)
+		for offset, series := range indexes {
+			if occurrences[series].position > newPosition(fileIndex, line) {
+				omitted.add(readingIndex + offset)
+			}
+		}
+		readingIndex += len(indexes)
+	}
+}
+
+// hashValue gives equal numbers one hash whatever their types, because a CSV file cannot spell the integer 4 apart from the float.
 func hashValue(value row.Value) uint64 {
-	bits := value.Bits
-	switch value.Type() {
+	bits, valueType := value.Bits, value.Type()
+	switch valueType {
 	case row.TypeString:
 		bits = xxh3.Hash(value.Text)
 	case row.TypeFloat:
-		bits = math.Float64bits(value.Float64())
+		number := value.Float64()
+		switch bits = math.Float64bits(number); {
+		case number != math.Trunc(number) || number < math.MinInt64 || number >= math.MaxUint64:
+		case number < 0:
+			bits, valueType = uint64(int64(number)), row.TypeInt
+		default:
+			bits, valueType = uint64(number), row.TypeUint
+		}
+	case row.TypeInt:
+		if int64(bits) >= 0 {
+			valueType = row.TypeUint
+		}
 	}
-	return bits + uint64(value.Type())*0x9e3779b97f4a7c15
+	return bits + uint64(valueType)*0x9e3779b97f4a7c15
 }

@@ -1,8 +1,8 @@
 // Package importer loads CSV, line protocol and Parquet files into a cluster.
 // docs/import-export.md describes what it detects.
 //
-// Before anything is written, each file is read completely to settle its layout. The file is then parsed in parallel into
-// blocks of named rows, each of which is written as a batch with an ID.
+// Before anything is written, each file is read completely to settle its layout. Later passes parse it in parallel into
+// blocks of named rows: to find its series and duplicates, to compare it with the cluster, and to write each block as a batch with an ID.
 package importer
 
 import (
@@ -23,15 +23,13 @@ type Config struct {
 	Paths   []string // "-" is standard input.
 	Options Options
 
-	// Client receives the rows. Nil makes a dry run, which needs none of the next six fields.
-	Client           *client.Client
-	ClusterID        string
-	OriginClusterIDs []string      // The ClusterID of each cluster from whose backups this one descends.
-	StateDirectory   string        // Holds the checkpoints of unfinished imports, and the receipts of all.
-	Restart          bool          // Discard the checkpoint, and overwrite later corrections.
-	Timeout          time.Duration // For the acknowledgment of each batch.
-	// FetchReadingsFloor returns the time before which retention has removed all readings, or the zero time.
-	FetchReadingsFloor func(context.Context) (time.Time, error)
+	// Client receives the rows. Nil makes a dry run, which needs none of the next five fields.
+	Client         *client.Client
+	ClusterID      string
+	OnConflict     ConflictPolicy
+	StateDirectory string        // Holds the checkpoints of unfinished imports.
+	Restart        bool          // Discard the checkpoint.
+	Timeout        time.Duration // For each read, and for the acknowledgment of each batch.
 
 	Log        io.Writer                         // Receives the detected layouts.
 	OnProgress func(doneBytes, totalBytes int64) // Optional.
@@ -134,15 +132,12 @@ func openFile(ctx context.Context, path string, options *Options) (*file, error)
 }
 
 // Run imports the files in order. It writes nothing unless the layout of every file is
-// clear. Rejected rows are in the summary, and are not an error.
+// clear, and Config.OnConflict settles every conflict. Rejected rows are in the summary, and are not an error.
 func Run(ctx context.Context, config Config) (*Summary, error) {
 	if err := config.Options.normalize(); err != nil {
 		return nil, err
 	}
-	job := &job{
-		Config: &config, summary: Summary{IsDryRun: config.Client == nil}, duplicates: newDuplicateFinder(),
-		refusedLines: map[string]lineSet{}, incompletePaths: map[string]bool{},
-	}
+	job := newJob(&config)
 	for _, path := range config.Paths {
 		detected, err := openFile(ctx, path, &config.Options)
 		if err != nil {
@@ -165,118 +160,14 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	if err := cmp.Or(checkColumnRoles(job.files), checkFileUnits(job.files, config.Options.Precision)); err != nil {
 		return nil, err
 	}
+	var err error
 	if config.Client == nil {
-		if err := job.checkMeasurements(ctx); err != nil {
-			return nil, err
-		}
-		return &job.summary, job.processFiles(ctx)
+		err = job.surveyFiles(ctx, true)
+	} else {
+		err = job.loadFiles(ctx)
 	}
-	state, isResumed, err := openCheckpoint(&config, job.files)
 	if err != nil {
 		return nil, err
 	}
-	if isResumed {
-		fmt.Fprintf(config.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount)
-		if err := job.refreshCorrections(ctx, state); err != nil {
-			return nil, err
-		}
-	} else if err := job.checkMeasurements(ctx); err != nil { // A resumed import has passed this check, and would find its own series.
-		return nil, err
-	} else if err := job.checkRepetition(ctx, state); err != nil {
-		return nil, err
-	} else if err := state.create(); err != nil {
-		return nil, err
-	}
-	job.uploader = &uploader{config: &config, checkpoint: state, savedAt: time.Now(), reportRefusal: job.recordRefusal}
-	if err := job.processFiles(ctx); err != nil {
-		if err = errors.Join(err, state.save()); state.path != "" {
-			command := "the same command"
-			if config.Restart {
-				command += " without --restart"
-			}
-			return nil, fmt.Errorf("%w\nsome rows may be stored; %s resumes the import", err, command)
-		}
-		return nil, fmt.Errorf("%w\nsome rows may be stored", err)
-	}
-	err = errors.Join(job.saveCompletions(state), state.remove())
-	if err == nil && state.IsRestart {
-		err = job.removeRestoredValues(ctx)
-	}
-	return &job.summary, err
-}
-
-// job is the state of one call of Run.
-type job struct {
-	*Config
-	files        []*file
-	totalBytes   int64
-	uploader     *uploader // Nil in a dry run.
-	duplicates   *duplicateFinder
-	overwrites   overwriteFilter
-	summary      Summary
-	refusedLines map[string]lineSet // By path.
-	// incompletePaths holds the files with a row that the cluster has refused although it has not expired.
-	incompletePaths map[string]bool
-}
-
-func (j *job) processFiles(ctx context.Context) error {
-	var doneBytes int64
-	for fileIndex, current := range j.files {
-		path := current.input.path
-		err := current.visitBlocks(ctx, nil, func(b *block) error {
-			j.summary.RowCount += int64(len(b.lines)) + b.emptyRowCount
-			j.summary.ReadingCount += b.readingCount
-			j.summary.MissingCount += b.missingCount
-			j.recordRejections(path, b.rejected)
-			j.duplicates.noteBlock(current, b)
-			if j.OnProgress != nil && b.endOffset > 0 {
-				j.OnProgress(doneBytes+b.endOffset, j.totalBytes)
-			}
-			if j.uploader == nil {
-				return nil
-			}
-			j.summary.CorrectedCount += b.removeCorrected(j.uploader.checkpoint.Corrections)
-			j.overwrites.removeOverwritten(fileIndex, b)
-			return j.uploader.sendBlock(ctx, path, b)
-		})
-		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		doneBytes += current.input.sizeBytes
-	}
-	if j.uploader != nil {
-		if err := j.uploader.awaitAll(ctx); err != nil {
-			return err
-		}
-	}
-	err := j.duplicates.compareCandidates(ctx, j.files, &j.summary)
-	if err == nil && len(j.refusedLines) > 0 {
-		j.summary.SeriesCount, err = j.countStoredSeries(ctx)
-	}
-	return err
-}
-
-func (j *job) recordRejections(path string, rejected Findings) {
-	j.summary.Rejected.addFrom(path, rejected)
-	for _, finding := range rejected.Examples {
-		finding.Path = path
-		if j.OnRejected != nil {
-			j.OnRejected(finding)
-		}
-	}
-}
-
-func (j *job) recordRefusal(path string, refused Findings, readingCount int64) {
-	if j.refusedLines[path] == nil {
-		j.refusedLines[path] = lineSet{}
-	}
-	for _, finding := range refused.Examples {
-		j.refusedLines[path].add(finding.Line)
-		if finding.Message != retentionReason {
-			j.incompletePaths[path] = true
-		}
-	}
-	j.summary.RowCount -= refused.Count
-	j.summary.ReadingCount -= readingCount
-	j.recordRejections(path, refused)
+	return &job.summary, nil
 }

@@ -32,11 +32,10 @@ const (
 
 // input is a file that can be read several times.
 type input struct {
-	path            string // As the user gave it.
-	file            *os.File
-	sizeBytes       int64
-	isPipe          bool
-	maxContentBytes int64 // Unless 0, a stream ends after that much decompressed content.
+	path      string // As the user gave it.
+	file      *os.File
+	sizeBytes int64
+	isPipe    bool
 }
 
 // openInput opens path, or standard input for "-". A pipe is copied to a temporary file.
@@ -62,15 +61,25 @@ func openInput(path string) (*input, error) {
 	return in, nil
 }
 
-// replaceWithCopy makes an unlinked temporary file with the given content the input's file.
-func (in *input) replaceWithCopy(content io.Reader) error {
+// createUnlinkedFile returns a temporary file that disappears when it is closed.
+func createUnlinkedFile() (*os.File, error) {
 	temporary, err := os.CreateTemp("", "sensorlog-import-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(temporary.Name()); err != nil {
+		return nil, errors.Join(err, temporary.Close())
+	}
+	return temporary, nil
+}
+
+// replaceWithCopy makes a temporary file with the given content the input's file.
+func (in *input) replaceWithCopy(content io.Reader) error {
+	temporary, err := createUnlinkedFile()
 	if err != nil {
 		return err
 	}
-	if err = os.Remove(temporary.Name()); err == nil {
-		in.sizeBytes, err = io.Copy(temporary, content)
-	}
+	in.sizeBytes, err = io.Copy(temporary, content)
 	in.file.Close()
 	in.file = temporary
 	return err
@@ -115,9 +124,6 @@ func (in *input) openStream() (*stream, error) {
 		err = errors.New("this is a zip or xz archive or a spreadsheet workbook; unpack it, or save it as CSV")
 	default:
 		s.Reader, s.isCompressed = buffered, false
-	}
-	if in.maxContentBytes > 0 {
-		s.Reader = io.LimitReader(s.Reader, in.maxContentBytes)
 	}
 	return s, err
 }

@@ -158,10 +158,7 @@ func (f *file) surveyRows(options *Options) (*unitEvidence, error) {
 	var text []byte
 	rowCount := 0
 	err := f.visitBlocks(context.Background(), nil, func(b *block) error {
-		rows := b.rows
-		for _, line := range b.lines {
-			var current row.Row
-			current, rows = row.NextRow(rows)
+		for line, current := range b.allRows() {
 			text = strconv.AppendInt(text[:0], current.Timestamp(), 10)
 			units.addTimestamp(line, text, float64(current.Timestamp()))
 			f.timeLengths.addTime(line, text)

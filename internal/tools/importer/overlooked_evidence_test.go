@@ -179,15 +179,6 @@ func TestFilesWithDifferentUnitsNeedSeparateImports(t *testing.T) {
 	}
 }
 
-func TestDefaultBucketHasTheSameReceipts(t *testing.T) {
-	locateReceipts := func(bucket string) string {
-		return (&job{Config: &Config{Options: Options{Bucket: bucket}}}).locateReceipts(&file{})
-	}
-	if implicit := locateReceipts(""); implicit != locateReceipts("default") || implicit == locateReceipts("other") {
-		t.Errorf("the receipts are in %s, %s and %s, expected only the last to differ", implicit, locateReceipts("default"), locateReceipts("other"))
-	}
-}
-
 func TestLastNameNeedsNoLineBreak(t *testing.T) {
 	requireRows(t, "time,power,turbine\n1704067200,1.5,K12\n1704067200,2.5,K1", Options{},
 		"{turbine=K12} power=1.5 2024-01-01T00:00:00Z\n{turbine=K1} power=2.5 2024-01-01T00:00:00Z")

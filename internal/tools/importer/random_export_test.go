@@ -108,12 +108,14 @@ func importReadings(t *testing.T, content string, options Options) (readings []s
 		return nil, err
 	}
 	defer detected.input.file.Close()
-	err = detected.visitRows(t.Context(), func(_ int64, current row.Row) error {
-		key, names := current.Names()
-		for cursor := current.Values(); cursor.Next(); {
-			var name []byte
-			name, names = row.NextName(names)
-			readings = append(readings, formatReading(key, name, current.Timestamp(), cursor.Value))
+	err = detected.visitBlocks(t.Context(), nil, func(b *block) error {
+		for _, current := range b.allRows() {
+			key, names := current.Names()
+			for cursor := current.Values(); cursor.Next(); {
+				var name []byte
+				name, names = row.NextName(names)
+				readings = append(readings, formatReading(key, name, current.Timestamp(), cursor.Value))
+			}
 		}
 		return nil
 	})

@@ -23,14 +23,8 @@ type checkpoint struct {
 	ImportID string `json:"import_id"`
 	// AcknowledgedCount is the number of leading blocks that need not be sent again.
 	AcknowledgedCount int `json:"acknowledged_count"`
-	// Corrections is the result of findCorrections. It changes the batches, so only refreshCorrections adds to it.
-	Corrections []uint64 `json:"corrections,omitempty"`
-	// IsRestart means that the import is to overwrite corrections.
-	IsRestart bool `json:"is_restart,omitempty"`
-	// Completions holds the receipts to save once the import has completed, by file index.
-	Completions map[int]string `json:"completions,omitempty"`
-	// LastCompletedLines holds repetition.lastCompletedLine of each file at the start of the import.
-	LastCompletedLines []int64 `json:"last_completed_lines,omitempty"`
+	// Skipped counts the readings of those blocks that were not written.
+	Skipped SkippedCounts `json:"skipped"`
 
 	path string // Empty if the import cannot resume.
 }
@@ -49,7 +43,8 @@ func hashExecutable() (uint64, error) {
 func identifyImport(config *Config, files []*file) (string, error) {
 	// Another build may cut other blocks. Its content identifies it, since `go build` touches an unchanged executable.
 	executableHash, err := hashExecutable()
-	identity := []any{config.ClusterID, config.Options, executableHash}
+	// An import that overwrites cannot resume one that has kept stored values.
+	identity := []any{config.ClusterID, config.Options, config.OnConflict == OverwriteStored, executableHash}
 	var paths []string
 	for _, current := range files {
 		if current.input.path == "-" || current.input.isPipe {
@@ -71,7 +66,7 @@ func identifyImport(config *Config, files []*file) (string, error) {
 
 // openCheckpoint returns the checkpoint of an interrupted import of the same files, or an unsaved new one.
 func openCheckpoint(config *Config, files []*file) (state *checkpoint, isResumed bool, err error) {
-	state = &checkpoint{Version: checkpointVersion, ImportID: rand.Text(), IsRestart: config.Restart}
+	state = &checkpoint{Version: checkpointVersion, ImportID: rand.Text()}
 	identity, err := identifyImport(config, files)
 	if err != nil || identity == "" {
 		return state, false, err
@@ -93,7 +88,7 @@ func openCheckpoint(config *Config, files []*file) (state *checkpoint, isResumed
 	return state, true, nil
 }
 
-// create saves a new checkpoint.
+// create saves the checkpoint before the first write.
 func (c *checkpoint) create() error {
 	if c.path == "" {
 		return nil

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"regexp"
@@ -17,7 +16,7 @@ import (
 // maxPatternBytes keeps a regular expression of a selector far below the limit of a query.
 const maxPatternBytes = 4 << 10
 
-// maxCachedLayouts is the number of row layouts that collectSeries remembers beyond one per series.
+// maxCachedLayouts is the number of row layouts that addBlock remembers beyond one per series.
 const maxCachedLayouts = 1 << 16
 
 // seriesHash identifies a series apart from its measurement.
@@ -68,54 +67,33 @@ type seriesSet struct {
 	groups      map[string]*sourceGroup // By their joined tag names.
 	fields      map[string]string       // Maps each name to itself, so that all series share one string.
 	series      map[seriesHash]string   // The field of each series.
+	layouts     hashSet                 // Of the keys and names of added rows.
 }
 
 func newSeriesSet() *seriesSet {
 	return &seriesSet{
 		sourceByKey: map[string]*fileSource{}, groups: map[string]*sourceGroup{},
-		fields: map[string]string{}, series: map[seriesHash]string{},
+		fields: map[string]string{}, series: map[seriesHash]string{}, layouts: hashSet{},
 	}
 }
 
-func (f *file) collectSeries(ctx context.Context) (*seriesSet, error) {
-	set := newSeriesSet()
-	layouts := hashSet{}
-	err := f.visitRows(ctx, func(_ int64, current row.Row) error {
+func (s *seriesSet) addBlock(b *block) {
+	for _, current := range b.allRows() {
 		key, names := current.Names()
-		if len(layouts) > len(set.series)+maxCachedLayouts {
-			clear(layouts)
+		if len(s.layouts) > len(s.series)+maxCachedLayouts {
+			clear(s.layouts)
 		}
-		if layouts.add(xxh3.HashSeed(names, xxh3.Hash(key))) {
-			set.addSeries(set.defineSource(key), names)
+		if s.layouts.add(xxh3.HashSeed(names, xxh3.Hash(key))) {
+			s.addSeries(s.defineSource(key), names)
 		}
-		return nil
-	})
-	return set, err
-}
-
-// visitRows calls visit for each valid row of the file, in order.
-func (f *file) visitRows(ctx context.Context, visit func(line int64, current row.Row) error) error {
-	return f.visitBlocks(ctx, nil, func(b *block) error {
-		rows := b.rows
-		for _, line := range b.lines {
-			var current row.Row
-			current, rows = row.NextRow(rows)
-			if err := visit(line, current); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	}
 }
 
 func (s *seriesSet) defineSource(key []byte) *fileSource {
 	if source := s.sourceByKey[string(key)]; source != nil {
 		return source
 	}
-	labels := client.Labels{}
-	for name, value, rest, ok := row.CutLabel(key); ok; name, value, rest, ok = row.CutLabel(rest) {
-		labels[string(name)] = string(value)
-	}
+	labels := parseKey(key)
 	source := &fileSource{labels: labels, hash: hashSource(labels)}
 	s.sourceByKey[string(key)] = source
 	tagNames := listTagNames(labels)
@@ -172,8 +150,8 @@ func (g *sourceGroup) indexSources(names []string) map[uint64][]*fileSource {
 	return g.indexes[indexName]
 }
 
-// listSelectors returns disjoint selectors, one per query, that cover the related series of the measurements that measurementMatcher accepts.
-func (s *seriesSet) listSelectors(measurementMatcher string) (selectors []string) {
+// listSelectors returns disjoint selectors, one per query, that cover the related series of all measurements.
+func (s *seriesSet) listSelectors() (selectors []string) {
 	valuesByName := map[string]map[string]bool{row.BucketLabel: {}}
 	for _, source := range s.sourceByKey {
 		for name, value := range source.labels {
@@ -183,7 +161,7 @@ func (s *seriesSet) listSelectors(measurementMatcher string) (selectors []string
 			valuesByName[name][value] = true
 		}
 	}
-	matchers := row.MeasurementLabel + measurementMatcher
+	matchers := row.MeasurementLabel + `=~".*"`
 	for _, name := range slices.Sorted(maps.Keys(valuesByName)) {
 		if len(s.groups) > 1 && name != row.BucketLabel {
 			continue // A source without this tag is related to series with any value for it.
@@ -194,8 +172,7 @@ func (s *seriesSet) listSelectors(measurementMatcher string) (selectors []string
 		}
 	}
 	for _, pattern := range joinPatterns(slices.Sorted(maps.Keys(s.fields))) {
-		selector := fmt.Sprintf("{%s=~%q,%s}", row.FieldLabel, pattern, matchers)
-		selectors = append(selectors, strings.ReplaceAll(selector, "\ufffd", `\ufffd`)) // Prometheus's lexer accepts U+FFFD only as an escape.
+		selectors = append(selectors, formatSelector(fmt.Sprintf("%s=~%q", row.FieldLabel, pattern), matchers))
 	}
 	return selectors
 }

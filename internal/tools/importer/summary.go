@@ -38,6 +38,17 @@ func (f *Findings) addFrom(path string, other Findings) {
 
 func (f Finding) String() string { return fmt.Sprintf("%s:%d: %s", f.Path, f.Line, f.Message) }
 
+// SkippedCounts holds the numbers of readings that were not written, because the cluster has the same value or another one.
+type SkippedCounts struct {
+	EqualCount int64 `json:"equal_count"`
+	KeptCount  int64 `json:"kept_count"`
+}
+
+func (c *SkippedCounts) add(other SkippedCounts) {
+	c.EqualCount += other.EqualCount
+	c.KeptCount += other.KeptCount
+}
+
 // Summary is the result of an import. After a resumed import it covers all attempts.
 type Summary struct {
 	IsDryRun     bool
@@ -46,8 +57,7 @@ type Summary struct {
 	SeriesCount  int
 	MissingCount int64 // Their empty cells.
 	Rejected     Findings
-	// CorrectedCount is the part of ReadingCount that was not written, because the cluster has a later correction.
-	CorrectedCount int64
+	SkippedCounts
 
 	// ChangedCount and RepeatedCount are the readings whose series and timestamp occur earlier in
 	// the import, with another or the same value. Overwriting has the rows of the former.
@@ -64,9 +74,12 @@ func (s *Summary) Print(output io.Writer) {
 		verb = "Would write"
 	}
 	fmt.Fprintf(output, "%s %s readings in %s series from %s rows; %s cells had no value.\n", verb,
-		humanize.Comma(s.ReadingCount-s.CorrectedCount), humanize.Comma(int64(s.SeriesCount)), humanize.Comma(s.RowCount), humanize.Comma(s.MissingCount))
-	if s.CorrectedCount > 0 {
-		fmt.Fprintf(output, "Skipped %s readings that were imported before and have been corrected since; --restart overwrites the corrections.\n", humanize.Comma(s.CorrectedCount))
+		humanize.Comma(s.ReadingCount-s.EqualCount-s.KeptCount), humanize.Comma(int64(s.SeriesCount)), humanize.Comma(s.RowCount), humanize.Comma(s.MissingCount))
+	if s.EqualCount > 0 {
+		fmt.Fprintf(output, "Skipped %s readings that were already stored.\n", humanize.Comma(s.EqualCount))
+	}
+	if s.KeptCount > 0 {
+		fmt.Fprintf(output, "Kept the stored values of %s readings that differ in the files.\n", humanize.Comma(s.KeptCount))
 	}
 	if duplicateCount := s.ChangedCount + s.RepeatedCount; duplicateCount > 0 {
 		fmt.Fprintf(output, "Duplicates: %s changed a value and %s repeated one", humanize.Comma(s.ChangedCount), humanize.Comma(s.RepeatedCount))

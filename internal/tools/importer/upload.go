@@ -23,47 +23,48 @@ type uploader struct {
 	checkpoint *checkpoint
 	savedAt    time.Time
 	// reportRefusal receives the rows that the cluster refused.
-	reportRefusal func(path string, refused Findings, readingCount int64)
+	reportRefusal func(fileIndex int, refused Findings, readingCount int64)
 
-	blockCount int
-	pending    []*pendingBlock
-	batch      client.Batch
+	pending []*pendingBlock
+	batch   client.Batch
 }
 
 type pendingBlock struct {
 	index       int
-	path        string
+	fileIndex   int
+	skipped     SkippedCounts
 	lines       []int64
 	fieldCounts []int32
-	receipt     *client.Receipt
+	receipt     *client.Receipt // Nil for a block without rows.
 }
 
-func (u *uploader) sendBlock(ctx context.Context, path string, b *block) error {
-	index := u.blockCount
-	u.blockCount++
-	if index < u.checkpoint.AcknowledgedCount {
-		return nil
-	}
+// sendBlock completes sent, which describes b.
+func (u *uploader) sendBlock(ctx context.Context, b *block, sent *pendingBlock) (err error) {
 	if len(u.pending) == maxPendingBlocks {
 		if err := u.awaitOldest(ctx); err != nil {
 			return err
 		}
 	}
+	u.pending = append(u.pending, sent)
+	if len(b.lines) == 0 {
+		return nil
+	}
 	u.batch.Reset()
-	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", u.checkpoint.ImportID, index, xxh3.Hash(b.rows))
+	// A resumed import may omit other readings of the block, so the ID includes the content.
+	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", u.checkpoint.ImportID, sent.index, xxh3.Hash(b.rows))
 	if err := u.batch.AddEncodedRows(b.rows); err != nil {
 		return err
 	}
-	receipt, err := u.config.Client.Send(ctx, &u.batch)
-	if err != nil {
-		return err
-	}
-	u.pending = append(u.pending, &pendingBlock{index: index, path: path, lines: slices.Clone(b.lines), fieldCounts: slices.Clone(b.fieldCounts), receipt: receipt})
-	return nil
+	sent.lines, sent.fieldCounts = slices.Clone(b.lines), slices.Clone(b.fieldCounts)
+	sent.receipt, err = u.config.Client.Send(ctx, &u.batch)
+	return err
 }
 
 // awaitBlock waits for the batch of a block, and returns the rows that the cluster refused.
 func (u *uploader) awaitBlock(ctx context.Context, b *pendingBlock) (refused []client.RefusedRow, err error) {
+	if b.receipt == nil {
+		return nil, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, u.config.Timeout)
 	defer cancel()
 	err = b.receipt.Wait(ctx)
@@ -90,9 +91,10 @@ func (u *uploader) awaitOldest(ctx context.Context) error {
 			refused.add(oldest.lines[refusedRow.Index], refusedRow.Reason)
 			readingCount += int64(oldest.fieldCounts[refusedRow.Index])
 		}
-		u.reportRefusal(oldest.path, refused, readingCount)
+		u.reportRefusal(oldest.fileIndex, refused, readingCount)
 	case oldest.index == u.checkpoint.AcknowledgedCount:
 		u.checkpoint.AcknowledgedCount++
+		u.checkpoint.Skipped.add(oldest.skipped)
 	}
 	u.pending = slices.Delete(u.pending, 0, 1)
 	if time.Since(u.savedAt) < checkpointInterval {

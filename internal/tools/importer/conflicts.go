@@ -1,0 +1,277 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// ConflictPolicy is what an import does with a reading for which the cluster has another value.
+type ConflictPolicy string
+
+// Any other ConflictPolicy stops the import before its first write.
+const (
+	KeepStored      ConflictPolicy = "keep"
+	OverwriteStored ConflictPolicy = "overwrite"
+)
+
+const (
+	// maxWindowReadings bounds the memory of a comparison, at 48 bytes per reading.
+	maxWindowReadings = 1 << 20
+	// maxWindowBlocks bounds the masks that a window holds if few of their readings need a comparison.
+	maxWindowBlocks = 256
+	// A query is abandoned for timeSplitCount narrower ones once it has returned more readings than
+	// surplusFactor times the compared ones plus surplusAllowance, which take about as long as one more query.
+	surplusFactor    = 4
+	surplusAllowance = 20_000
+	timeSplitCount   = 16
+	// maxConflictExamples is the number of conflicts that an error lists.
+	maxConflictExamples = 5
+)
+
+// comparedReading is a reading of the files that the cluster may have.
+type comparedReading struct {
+	timestamp int64
+	valueHash uint64 // Of the final value of its series and timestamp.
+	position  position
+	block     *omissions
+	index     int32 // In its block.
+	series    uint32
+	// isFinal is false if a later row overwrites it. isStored is set once the cluster has returned it.
+	isFinal, isStored bool
+}
+
+// comparison finds the readings of an import that the cluster already has. It precedes the first write, so it never
+// meets the values of its own run. It holds one window of readings at a time.
+type comparison struct {
+	*job
+	// lastStored holds the last stored timestamp within the files' range of each series that has one.
+	lastStored map[uint32]int64
+	readings   []comparedReading
+	blocks     []*omissions
+	output     *omissionFile
+
+	conflicts Findings
+	// equalCounts holds the number of readings of each file that the cluster has with the same value.
+	equalCounts []int64
+}
+
+// compareFiles compares the blocks from firstBlockIndex on. The caller closes output, which is nil if the cluster has none of the readings.
+func (j *job) compareFiles(ctx context.Context, firstBlockIndex int) (*comparison, error) {
+	c := &comparison{job: j, lastStored: map[uint32]int64{}, equalCounts: make([]int64, len(j.files))}
+	if err := c.findLastStored(ctx); err != nil || len(c.lastStored) == 0 {
+		return c, err
+	}
+	var err error
+	if c.output, err = createOmissionFile(); err != nil {
+		return c, err
+	}
+	blockCount := 0
+	err = j.visitAllBlocks(ctx, func(fileIndex int, b *block) error {
+		if blockCount++; blockCount <= firstBlockIndex {
+			return nil
+		}
+		c.addBlock(fileIndex, b)
+		if len(c.readings) < maxWindowReadings && len(c.blocks) < maxWindowBlocks {
+			return nil
+		}
+		return c.flushWindow(ctx)
+	})
+	if err == nil {
+		err = c.flushWindow(ctx)
+	}
+	if err == nil {
+		err = c.output.rewind()
+	}
+	return c, err
+}
+
+// findLastStored asks for one reading per series, which is all that a first import costs.
+func (c *comparison) findLastStored(ctx context.Context) error {
+	indexes := make([]uint32, len(c.index.series))
+	for index := range indexes {
+		indexes[index] = uint32(index)
+	}
+	if len(indexes) == 0 {
+		return nil
+	}
+	for _, selected := range c.index.buildSelections(indexes) {
+		times := row.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}
+		for _, index := range selected.indexes {
+			times.Min, times.Max = min(times.Min, c.index.series[index].times.Min), max(times.Max, c.index.series[index].times.Max)
+		}
+		isSelected := make(map[uint32]bool, len(selected.indexes))
+		for _, index := range selected.indexes {
+			isSelected[index] = true
+		}
+		err := c.visitStored(ctx, c.Client.Latest, selected.selector, times, func(stored client.Reading) bool {
+			index, found := c.index.findStored(stored.Labels)
+			if timestamp := stored.Time.UnixNano(); found && isSelected[index] && timestamp >= c.index.series[index].times.Min {
+				c.lastStored[index] = timestamp
+			}
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *comparison) addBlock(fileIndex int, b *block) {
+	omitted := &omissions{omissionHeader{RowsHash: xxh3.Hash(b.rows)}, newReadingMask(b)}
+	c.blocks = append(c.blocks, omitted)
+	var readingIndex int32
+	for line, current := range b.allRows() {
+		indexes, occurrences := c.index.resolveRow(current), c.duplicates.findOccurrences(current)
+		for cursor := current.Values(); cursor.Next(); readingIndex++ {
+			series := indexes[cursor.Field]
+			if lastStored, found := c.lastStored[series]; !found || current.Timestamp() > lastStored {
+				continue
+			}
+			reading := comparedReading{
+				timestamp: current.Timestamp(), valueHash: hashValue(cursor.Value), position: newPosition(fileIndex, line),
+				block: omitted, index: readingIndex, series: series, isFinal: true,
+			}
+			if last := occurrences[series]; last.position >= reading.position {
+				reading.valueHash, reading.isFinal = last.valueHash, last.position == reading.position
+			}
+			c.readings = append(c.readings, reading)
+		}
+	}
+}
+
+func (c *comparison) flushWindow(ctx context.Context) error {
+	if err := c.compareReadings(ctx, c.readings); err != nil {
+		return err
+	}
+	for _, omitted := range c.blocks {
+		if err := c.output.writeBlock(omitted); err != nil {
+			return err
+		}
+	}
+	c.readings, c.blocks = c.readings[:0], nil
+	return nil
+}
+
+// compareReadings reorders readings.
+func (c *comparison) compareReadings(ctx context.Context, readings []comparedReading) error {
+	if len(readings) == 0 {
+		return nil
+	}
+	slices.SortFunc(readings, func(first, second comparedReading) int {
+		if first.series != second.series {
+			return cmp.Compare(first.series, second.series)
+		}
+		return cmp.Compare(first.timestamp, second.timestamp)
+	})
+	readingsBySeries := map[uint32][]comparedReading{}
+	for start, end := 0, 0; start < len(readings); start = end {
+		for end < len(readings) && readings[end].series == readings[start].series {
+			end++
+		}
+		readingsBySeries[readings[start].series] = readings[start:end]
+	}
+	for _, selected := range c.index.buildSelections(slices.Sorted(maps.Keys(readingsBySeries))) {
+		selectedReadings := make(map[uint32][]comparedReading, len(selected.indexes))
+		for _, index := range selected.indexes {
+			selectedReadings[index] = readingsBySeries[index]
+		}
+		isComplete, err := c.querySelection(ctx, selected.selector, selectedReadings)
+		if err == nil && !isComplete {
+			err = c.compareByTime(ctx, slices.Concat(slices.Collect(maps.Values(selectedReadings))...))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareByTime compares readings in groups of adjacent timestamps. A few corrections that span a year thus do not read that year.
+func (c *comparison) compareByTime(ctx context.Context, readings []comparedReading) error {
+	readings = slices.DeleteFunc(readings, func(reading comparedReading) bool { return reading.isStored })
+	slices.SortFunc(readings, func(first, second comparedReading) int { return cmp.Compare(first.timestamp, second.timestamp) })
+	for group := range slices.Chunk(readings, len(readings)/timeSplitCount+1) {
+		if err := c.compareReadings(ctx, group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// querySelection reads the time range of readingsBySeries, whose values ascend by timestamp. It gives up if the cluster has far more readings there.
+func (c *comparison) querySelection(ctx context.Context, selector string, readingsBySeries map[uint32][]comparedReading) (isComplete bool, err error) {
+	times := row.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}
+	remainingCount := surplusAllowance
+	for _, readings := range readingsBySeries {
+		times.Min, times.Max = min(times.Min, readings[0].timestamp), max(times.Max, readings[len(readings)-1].timestamp)
+		remainingCount += surplusFactor * len(readings)
+	}
+	if times.Min == times.Max {
+		remainingCount = math.MaxInt
+	}
+	var labels client.Labels
+	var unvisited []comparedReading
+	err = c.visitStored(ctx, c.Client.Readings, selector, times, func(stored client.Reading) bool {
+		if reflect.ValueOf(stored.Labels).Pointer() != reflect.ValueOf(labels).Pointer() { // The readings of a series share one map.
+			labels, unvisited = stored.Labels, nil
+			if index, found := c.index.findStored(labels); found {
+				unvisited = readingsBySeries[index]
+			}
+		}
+		for timestamp := stored.Time.UnixNano(); len(unvisited) > 0 && unvisited[0].timestamp <= timestamp; unvisited = unvisited[1:] {
+			if unvisited[0].timestamp == timestamp && !unvisited[0].isStored {
+				c.recordStored(&unvisited[0], stored)
+			}
+		}
+		remainingCount--
+		return remainingCount > 0
+	})
+	return remainingCount > 0, err
+}
+
+func (c *comparison) recordStored(reading *comparedReading, stored client.Reading) {
+	reading.isStored = true
+	reading.block.mask.add(int(reading.index))
+	value := convertStoredValue(stored.Value)
+	if hashValue(value) == reading.valueHash {
+		reading.block.EqualCount++
+		c.equalCounts[reading.position.fileIndex()]++
+		return
+	}
+	reading.block.KeptCount++
+	if !reading.isFinal {
+		return
+	}
+	if c.conflicts.Count++; len(c.conflicts.Examples) < maxConflictExamples {
+		c.conflicts.Examples = append(c.conflicts.Examples, Finding{
+			Path: c.files[reading.position.fileIndex()].input.path, Line: reading.position.line(),
+			Message: fmt.Sprintf("%.64q at %s is stored as %.64s", stored.Labels[row.FieldLabel], stored.Time.UTC().Format(time.RFC3339Nano), value),
+		})
+	}
+}
+
+func (c *comparison) newConflictError() error {
+	var message strings.Builder
+	fmt.Fprintf(&message, "the cluster has other values for %s readings, so this run wrote nothing:\n", humanize.Comma(c.conflicts.Count))
+	for _, example := range c.conflicts.Examples {
+		fmt.Fprintln(&message, " ", example)
+	}
+	if c.summary.UncheckedCount > 0 {
+		fmt.Fprintln(&message, "the files have too many readings out of time order to check for duplicates, so they may hold these values in other rows")
+	}
+	return fmt.Errorf("%sgive --on-conflict keep to keep the stored values and write the other readings, or --on-conflict overwrite to replace them", &message)
+}

@@ -1,0 +1,225 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// job is the state of one call of Run.
+type job struct {
+	*Config
+	files      []*file
+	totalBytes int64
+	index      *seriesIndex
+	duplicates *duplicateFinder
+	summary    Summary
+	// readingCounts holds the number of readings of each file.
+	readingCounts []int64
+	// mergeErrors holds, by file index, the error that applies unless the cluster already has all readings of that file.
+	mergeErrors map[int]error
+	refusedRows positionSet
+}
+
+// positionSet is a sparse bit set.
+type positionSet map[position]uint64
+
+func (s positionSet) add(at position)           { s[at/64] |= 1 << (at % 64) }
+func (s positionSet) contains(at position) bool { return s[at/64]&(1<<(at%64)) != 0 }
+
+func newJob(config *Config) *job {
+	index := newSeriesIndex()
+	return &job{
+		Config: config, index: index, duplicates: newDuplicateFinder(index),
+		summary: Summary{IsDryRun: config.Client == nil}, mergeErrors: map[int]error{}, refusedRows: positionSet{},
+	}
+}
+
+// visitFileBlocks is one pass over one file. It reports the progress of the pass over all.
+func (j *job) visitFileBlocks(ctx context.Context, fileIndex int, visit func(*block) error) error {
+	var doneBytes int64
+	for _, earlier := range j.files[:fileIndex] {
+		doneBytes += earlier.input.sizeBytes
+	}
+	err := j.files[fileIndex].visitBlocks(ctx, nil, func(b *block) error {
+		if j.OnProgress != nil && b.endOffset > 0 {
+			j.OnProgress(doneBytes+b.endOffset, j.totalBytes)
+		}
+		return visit(b)
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", j.files[fileIndex].input.path, err)
+	}
+	return nil
+}
+
+func (j *job) visitAllBlocks(ctx context.Context, visit func(fileIndex int, b *block) error) error {
+	for fileIndex := range j.files {
+		if err := j.visitFileBlocks(ctx, fileIndex, func(b *block) error { return visit(fileIndex, b) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// surveyFiles finds the series, the rejected rows and the duplicates.
+func (j *job) surveyFiles(ctx context.Context, checksMeasurements bool) error {
+	j.readingCounts = make([]int64, len(j.files))
+	pathBySeries := map[seriesHash]string{}
+	for fileIndex, current := range j.files {
+		var set *seriesSet
+		if checksMeasurements && current.table != nil && current.table.assumedMeasurement != "" && (j.Client != nil || len(j.files) > 1) {
+			set = newSeriesSet()
+		}
+		err := j.visitFileBlocks(ctx, fileIndex, func(b *block) error {
+			j.summary.RowCount += int64(len(b.lines)) + b.emptyRowCount
+			j.summary.ReadingCount += b.readingCount
+			j.summary.MissingCount += b.missingCount
+			j.readingCounts[fileIndex] += b.readingCount
+			j.recordRejections(fileIndex, b.rejected)
+			j.duplicates.noteBlock(fileIndex, b)
+			if set != nil {
+				set.addBlock(b)
+			}
+			return nil
+		})
+		if err == nil && set != nil {
+			err = j.checkMeasurement(ctx, fileIndex, set, pathBySeries)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	j.summary.SeriesCount = len(j.index.series)
+	return j.duplicates.compareCandidates(ctx, j.files, &j.summary)
+}
+
+// loadFiles writes the files to the cluster, or resumes doing so.
+func (j *job) loadFiles(ctx context.Context) error {
+	state, isResumed, err := openCheckpoint(j.Config, j.files)
+	if err != nil {
+		return err
+	}
+	if isResumed {
+		fmt.Fprintf(j.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount)
+	}
+	// A resumed import has passed the check of its measurements, and would find its own series.
+	if err := j.surveyFiles(ctx, !isResumed); err != nil {
+		return err
+	}
+	var stored *omissionFile
+	if j.OnConflict != OverwriteStored || len(j.mergeErrors) > 0 {
+		compared, err := j.compareFiles(ctx, state.AcknowledgedCount)
+		if compared.output != nil {
+			defer compared.output.file.Close()
+		}
+		if err := j.checkComparison(compared, err); err != nil {
+			return err
+		}
+		if j.OnConflict != OverwriteStored {
+			stored = compared.output
+		}
+	}
+	if err := state.create(); err != nil {
+		return err
+	}
+	if err := j.uploadFiles(ctx, state, stored); err != nil {
+		if err = errors.Join(err, state.save()); state.path == "" {
+			return fmt.Errorf("%w\nsome rows may be stored", err)
+		}
+		command := "the same command"
+		if j.Restart {
+			command += " without --restart"
+		}
+		return fmt.Errorf("%w\nsome rows may be stored; %s resumes the import", err, command)
+	}
+	return state.remove()
+}
+
+// checkComparison takes the results of compareFiles, and fails unless the import may write.
+func (j *job) checkComparison(compared *comparison, err error) error {
+	switch {
+	case isForbidden(err):
+		return fmt.Errorf("the comparison with the stored values needs the role read; --on-conflict overwrite writes without it: %w", err)
+	case err != nil:
+		return fmt.Errorf("comparing with the stored values: %w\nthis run wrote nothing; the same command resumes the import", err)
+	}
+	for _, fileIndex := range slices.Sorted(maps.Keys(j.mergeErrors)) {
+		if compared.equalCounts[fileIndex] < j.readingCounts[fileIndex] {
+			return j.mergeErrors[fileIndex]
+		}
+	}
+	if compared.conflicts.Count > 0 && j.OnConflict != KeepStored && j.OnConflict != OverwriteStored {
+		return compared.newConflictError()
+	}
+	return nil
+}
+
+// uploadFiles writes the blocks that state does not count, without the readings in stored, which may be nil.
+func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissionFile) error {
+	sender := &uploader{config: j.Config, checkpoint: state, savedAt: time.Now(), reportRefusal: j.recordRefusal}
+	j.summary.SkippedCounts = state.Skipped
+	firstBlockIndex, blockIndex := state.AcknowledgedCount, -1
+	err := j.visitAllBlocks(ctx, func(fileIndex int, b *block) (err error) {
+		if blockIndex++; blockIndex < firstBlockIndex {
+			return nil
+		}
+		omitted := &omissions{mask: newReadingMask(b)}
+		if stored != nil {
+			if omitted, err = stored.readBlock(b); err != nil {
+				return err
+			}
+		}
+		j.summary.add(omitted.SkippedCounts)
+		j.duplicates.markOverwritten(fileIndex, b, omitted.mask)
+		b.removeReadings(omitted.mask)
+		return sender.sendBlock(ctx, b, &pendingBlock{index: blockIndex, fileIndex: fileIndex, skipped: omitted.SkippedCounts})
+	})
+	if err == nil {
+		err = sender.awaitAll(ctx)
+	}
+	if err == nil && len(j.refusedRows) > 0 {
+		j.summary.SeriesCount, err = j.countStoredSeries(ctx)
+	}
+	return err
+}
+
+func (j *job) recordRejections(fileIndex int, rejected Findings) {
+	path := j.files[fileIndex].input.path
+	j.summary.Rejected.addFrom(path, rejected)
+	for _, finding := range rejected.Examples {
+		finding.Path = path
+		if j.OnRejected != nil {
+			j.OnRejected(finding)
+		}
+	}
+}
+
+func (j *job) recordRefusal(fileIndex int, refused Findings, readingCount int64) {
+	for _, finding := range refused.Examples {
+		j.refusedRows.add(newPosition(fileIndex, finding.Line))
+	}
+	j.summary.RowCount -= refused.Count
+	j.summary.ReadingCount -= readingCount
+	j.recordRejections(fileIndex, refused)
+}
+
+// countStoredSeries reads the files again, to count only the series with a row that the cluster has not refused.
+func (j *job) countStoredSeries(ctx context.Context) (int, error) {
+	storedSeries := map[uint32]bool{}
+	err := j.visitAllBlocks(ctx, func(fileIndex int, b *block) error {
+		for line, current := range b.allRows() {
+			if j.refusedRows.contains(newPosition(fileIndex, line)) {
+				continue
+			}
+			for _, index := range j.index.resolveRow(current) {
+				storedSeries[index] = true
+			}
+		}
+		return nil
+	})
+	return len(storedSeries), err
+}

@@ -1,0 +1,139 @@
+package importexport
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+)
+
+// interruptImport refuses the batches from firstRefusedIndex on. Unlike a 503, that needs no short --timeout, which also limits the reads.
+func interruptImport(f *fixture, firstRefusedIndex int, arguments ...string) {
+	f.Helper()
+	proxyURL := startProxy(f, func(request *http.Request) int {
+		if parts := strings.Split(request.Header.Get("Idempotency-Key"), "-"); len(parts) > 2 {
+			if index, err := strconv.Atoi(parts[2]); err != nil || index >= firstRefusedIndex {
+				return http.StatusForbidden
+			}
+		}
+		return 0
+	})
+	f.requireFailure("resumes the import", append(arguments, "--url", proxyURL)...)
+}
+
+// The first file needs smaller batches, and so does the request for the routes of its turbines. The batch of the third fails.
+func TestResumedImportAppliesNoDividedBatchTwice(t *testing.T) {
+	const rowCount, start = 6000, 1700000000
+	f := startFixture(t)
+	var content strings.Builder
+	content.WriteString("time,turbine,power\n")
+	for index := range rowCount {
+		fmt.Fprintf(&content, "%d,t%d,1\n", start+index/2000, index%2000)
+	}
+	f.writeFile("large.csv", content.String())
+	f.writeFile("small.csv", fmt.Sprintf("time,turbine,wind\n%d,t0,1\n", start))
+	f.writeFile("last.csv", fmt.Sprintf("time,turbine,pitch\n%d,t0,1\n", start+100))
+	buildArguments := func(limitBytes int64, failsLast bool) (arguments []string) {
+		url := startProxy(f, func(request *http.Request) int {
+			switch {
+			case request.ContentLength > limitBytes:
+				return http.StatusRequestEntityTooLarge
+			case failsLast && strings.Contains(request.Header.Get("Idempotency-Key"), "-2-"):
+				return http.StatusServiceUnavailable
+			}
+			return 0
+		})
+		return []string{"import", "--url", url, "--measurement", "m", "--tags", "turbine", "large.csv", "small.csv", "last.csv"}
+	}
+	interrupted := f.newCommand(buildArguments(30_000, true)...)
+	if err := interrupted.Start(); err != nil {
+		t.Fatal(err)
+	}
+	f.cluster.WaitUntil("the first two files are stored", func() error {
+		if count := len(f.readReadings(`{__name__=~"power|wind"}`)); count != rowCount+1 {
+			return fmt.Errorf("%d readings", count)
+		}
+		return nil
+	})
+	if err := interrupted.Process.Kill(); err != nil || interrupted.Wait() == nil {
+		t.Fatalf("the import was not interrupted: %v", err)
+	}
+	corrections := fmt.Sprintf("m,turbine=t0 power=2,wind=2 %d000000000\n", start)
+	if result := f.api.Write(f.cluster.Nodes[0].URL, apiclient.WriteRequest{Body: []byte(corrections)}); result.Status != http.StatusNoContent {
+		t.Fatalf("writing the corrections: %+v", result)
+	}
+	f.requireOutput("Resuming", append(buildArguments(10_000, false), keepFlag)...)
+	for _, name := range []string{"power", "wind"} {
+		if actual := f.readReadings(name + `{turbine="t0"}`)[0].Value; actual != 2.0 {
+			t.Errorf("%s = %v, expected the correction 2", name, actual)
+		}
+	}
+	f.requireCount("power", rowCount)
+	f.requireCount("pitch", 1)
+}
+
+// The duplicates are the first and the last row of one batch, and only its first piece is stored.
+func TestImportResumesWithinADividedBatch(t *testing.T) {
+	const rowCount, start = 1000, 1700000000
+	f := startFixture(t)
+	var content strings.Builder
+	content.WriteString("time,turbine,power\n")
+	for index := range rowCount {
+		fmt.Fprintf(&content, "%d,t1,1.1\n", start+index)
+	}
+	fmt.Fprintf(&content, "%d,t1,2.5\n", start)
+	f.writeFile("a.csv", content.String())
+	arguments := []string{"import", "--measurement", "scada", "a.csv"}
+	var firstPieceID atomic.Value
+	proxyURL := startProxy(f, func(request *http.Request) int {
+		id := request.Header.Get("Idempotency-Key")
+		switch isPiece := id != "" && !strings.HasPrefix(id, "import-"); {
+		case !isPiece && request.ContentLength > 4096:
+			return http.StatusRequestEntityTooLarge
+		case isPiece && !firstPieceID.CompareAndSwap(nil, id) && firstPieceID.Load() != id:
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	f.requireFailure("403", append(arguments, "--url", proxyURL)...)
+	f.requireOutput("Resuming", arguments...)
+	if readings := f.readReadings("power"); len(readings) != rowCount || readings[0].Value != 2.5 {
+		t.Errorf("actual %d readings, the first %v; expected %d, the first 2.5", len(readings), readings[0].Value, rowCount)
+	}
+}
+
+func TestResumedImportComparesTheRemainingRows(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n1700001200,t1,3.5\n")
+	interruptImport(f, 1, arguments...)
+	importCorrection(f, "1700000000,t1,8.5\n1700000600,t1,9.5\n")
+	f.requireFailure("other values for 1 readings", arguments...)
+	requirePowerValues(f, "[8.5 9.5]")
+	f.requireOutput("Resuming", append(arguments, keepFlag)...)
+	requirePowerValues(f, "[8.5 9.5 3.5]")
+}
+
+func TestInterruptedImportLeavesNoOverwrittenValue(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n1700000600,t1,3.5\n", "1700000000,t1,2.5\n")
+	interruptImport(f, 1, arguments...)
+	requirePowerValues(f, "[3.5]")
+	f.runCommand(append(arguments, "--state-directory", t.TempDir())...)
+	requirePowerValues(f, "[2.5 3.5]")
+}
+
+func TestOverwritingResumesOnlyAnImportThatOverwrote(t *testing.T) {
+	f := startFixture(t)
+	importCorrection(f, "1700000000,t1,9.5\n")
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n")
+	interruptImport(f, 1, append(arguments, keepFlag)...)
+	interruptImport(f, 1, append(arguments, overwriteFlag)...)
+	requirePowerValues(f, "[1.5]")
+	importCorrection(f, "1700000000,t1,8.5\n")
+	f.requireOutput("Resuming", append(arguments, overwriteFlag)...)
+	requirePowerValues(f, "[8.5 2.5]")
+}
