@@ -63,8 +63,20 @@ copies data again because replicas merge at different times, and because a backu
 | Keys in every node's configuration | Rotation needs a restart |
 | The keys travel with each shard's request (chosen) | The leader runs the existing receiver on its own stream, with the bucket as its directory. Deduplication, verification and repair are the same code |
 
-The library is minio-go, with static credentials only, so nothing asks a metadata service. It completes an object with its last byte, before the stream's hash is known, so the upload withholds that byte until the hash matches.
+The library is minio-go. It completes an object with its last byte, before the stream's hash is known, so the upload withholds that byte until the hash matches.
 The lock writes an object and lists the others, which needs no conditional writes and compares only the server's timestamps. A holder that is paused past its lease can still finish one deletion when it wakes.
 
 Three nodes and SeaweedFS on one loaded machine, 120 shards, 94 MiB, single runs: 2.7 s to the bucket against 0.6 s to a local directory, with 0.13 CPU seconds in the command; 0.9 s without changes; 0.5 s to verify; 4.0 s from starting `restore` to ready.
 Amazon S3 itself was not tried.
+
+## Archives, throttling and credentials
+
+An independent model reproduced the first three against a mock server, and found the last two by reading. All tests use mocks on loopback.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| `--no-recheck` reused archived objects, so a successful backup could not be restored | A list of storage classes: providers name them differently, and a listing does not show the archive tiers of Intelligent-Tiering | Read the last byte of every file, new ones too, and refuse a temporarily retrieved copy. It costs two requests per file |
+| 15 s of `SlowDown` ended a restore, because the library gives up after about 5 s | A larger `MaxRetries`: its backoff overflows after 35 attempts, and a wrong endpoint would wait as long | A transport that repeats only 429 and 503. It keeps a copy of the body, so an upload takes 16 MiB instead of 8 |
+| A restore downloaded each segment twice, since the store needed the hash of the changed file in advance | A temporary copy, which doubles the writes | The restore verifies the original's hash in the same pass, and the store adopts the hash of what it received |
+| Session tokens were never refreshed | The library's `Chain`: it hides errors, changes the identity when a refresh fails, and usually ends at the instance metadata service | The library's providers, of which the environment selects one. Nodes still get their keys only from the command |
+| The library replaced Amazon's hosts with dual-stack names, and an unknown region with `us-east-1` | Rewriting the host in the transport, which breaks the signature | Its setting for acceleration keeps a host. A bucket with a dot cannot use that, and gets the name of its region from the library's table |

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
+	"github.com/juniper-grid/sensorlog/internal/backup/s3"
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
@@ -48,7 +49,7 @@ type backupCreateCommand struct {
 	backupDirectoryFlags
 	clientFlags
 	Keep    *int `placeholder:"COUNT" help:"After a successful backup, remove all but this many of the same cluster (default: keep all)."`
-	Recheck bool `default:"true" negatable:"" help:"Verify the files that earlier backups copied, and replace damaged ones."`
+	Recheck bool `default:"true" negatable:"" help:"Verify the contents of the files that earlier backups copied, and replace damaged ones."`
 
 	stalledURLs sync.Map
 }
@@ -65,34 +66,36 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	unlock, err := lockBackupDirectory(&directory)
-	if err != nil {
+	var result backup.Result
+	return runLocked(directory, func(directory backup.Directory) error {
+		if result.Manifest == nil { // Otherwise only the pruning is repeated.
+			if result, err = c.createBackup(ctx, directory, status); err != nil {
+				return fmt.Errorf("no backup was added; the next attempt reuses the copied files: %w", err)
+			}
+			fmt.Printf("%s; copied %s to %s\n", describeBackup(result.Manifest), humanize.IBytes(uint64(result.CopiedBytes)), directory)
+		}
+		if c.Keep == nil {
+			return nil
+		}
+		removedNames, err := directory.Prune(*c.Keep)
+		if len(removedNames) > 0 {
+			fmt.Println("Removed", formatList(removedNames))
+		}
 		return err
-	}
-	defer unlock()
-	result, err := c.createBackup(ctx, directory, status)
-	if err != nil {
-		return fmt.Errorf("no backup was added; the next attempt reuses the copied files: %w", err)
-	}
-	fmt.Printf("%s; copied %s to %s\n", describeBackup(result.Manifest), humanize.IBytes(uint64(result.CopiedBytes)), directory)
-	if c.Keep == nil {
-		return nil
-	}
-	removedNames, err := directory.Prune(*c.Keep)
-	if len(removedNames) > 0 {
-		fmt.Println("Removed", formatList(removedNames))
-	}
-	return err
+	})
 }
 
-func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup.Directory, status metadata.Status) (_ backup.Result, err error) {
-	var upload []byte
-	if c.isBucket() {
-		upload, err = json.Marshal(backup.Upload{Bucket: c.buildS3Config(), TrustsPresentFiles: !c.Recheck})
-		if err != nil {
-			return backup.Result{}, err
-		}
+// encodeUpload returns the parameter with which a node uploads a shard. Each call has the present credentials of bucket.
+func (c *backupCreateCommand) encodeUpload(bucket *s3.FS) (string, error) {
+	config, err := bucket.ExportConfig()
+	if err != nil {
+		return "", err
 	}
+	encoded, err := json.Marshal(backup.Upload{Bucket: config, TrustsPresentFiles: !c.Recheck})
+	return string(encoded), err
+}
+
+func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup.Directory, status metadata.Status) (backup.Result, error) {
 	progress := progressbar.NewOptions(len(status.Shards), progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription("shards"),
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	return directory.Create(ctx, backup.Options{
@@ -117,8 +120,12 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 				form.Set("locality_key", status.LocalityKey)
 			}
 			form.Set("format_version", fmt.Sprint(int(topology.NewestFormat)))
-			if upload != nil {
-				form.Set("upload", string(upload))
+			if bucket, isBucket := directory.FS.(*s3.FS); isBucket {
+				upload, err := c.encodeUpload(bucket)
+				if err != nil {
+					return nil, err
+				}
+				form.Set("upload", upload)
 			}
 			return c.requestShard(ctx, shard, attempt, form)
 		},

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -27,7 +26,7 @@ var remotePattern = regexp.MustCompile(`^[^/]*:`)
 type backupDirectoryFlags struct {
 	Directory   string `arg:"" help:"Directory of backups on this machine, or s3://BUCKET/PREFIX."`
 	Concurrency int    `default:"4" help:"Shards that are processed at once."`
-	S3Endpoint  string `name:"s3-endpoint" env:"SENSORLOG_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3-compatible server (default: Amazon S3). The keys come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN."`
+	S3Endpoint  string `name:"s3-endpoint" env:"SENSORLOG_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3-compatible server (default: Amazon S3). The credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, an AWS profile or a role."`
 	S3Region    string `name:"s3-region" env:"SENSORLOG_S3_REGION,AWS_REGION,AWS_DEFAULT_REGION" placeholder:"NAME" help:"Region of the bucket (default: as the server reports)."`
 }
 
@@ -41,19 +40,12 @@ func (f backupDirectoryFlags) formatLocation() string {
 	return filepath.Clean(kong.ExpandPath(f.Directory))
 }
 
-func (f backupDirectoryFlags) buildS3Config() s3.Config {
-	return s3.Config{
-		URL: f.Directory, Endpoint: f.S3Endpoint, Region: f.S3Region,
-		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
-	}
-}
-
 func (f backupDirectoryFlags) openDirectory(ctx context.Context) (backup.Directory, error) {
 	switch {
 	case f.Concurrency < 1:
 		return backup.Directory{}, fmt.Errorf("--concurrency is %d, expected at least 1", f.Concurrency)
 	case f.isBucket():
-		bucket, err := s3.New(ctx, f.buildS3Config())
+		bucket, err := s3.NewFromEnvironment(ctx, s3.Config{URL: f.Directory, Endpoint: f.S3Endpoint, Region: f.S3Region})
 		if err != nil {
 			return backup.Directory{}, err
 		}
@@ -64,15 +56,19 @@ func (f backupDirectoryFlags) openDirectory(ctx context.Context) (backup.Directo
 	return backup.Directory{FS: vfs.OS, Path: kong.ExpandPath(f.Directory), Concurrency: f.Concurrency}, nil
 }
 
-// lockBackupDirectory excludes other backup commands. A bucket's lock can expire, so it replaces directory.FS with one that then fails.
-func lockBackupDirectory(directory *backup.Directory) (unlock func(), err error) {
+// runLocked calls run while it excludes other backup commands. A bucket's lock can expire, so run gets a directory
+// whose operations then fail, and is called again under a new lock.
+func runLocked(directory backup.Directory, run func(backup.Directory) error) error {
 	if bucket, isBucket := directory.FS.(*s3.FS); isBucket {
-		directory.FS, unlock, err = bucket.Lock(bucketLease)
-		return unlock, err
+		return bucket.RunLocked(bucketLease, func(locked *s3.FS) error {
+			directory.FS = locked
+			return run(directory)
+		})
 	}
 	lock, err := node.LockDirectory(directory.Path, "backup directory")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return func() { lock.Close() }, nil
+	defer lock.Close()
+	return run(directory)
 }

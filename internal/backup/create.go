@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/backup/s3"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -45,7 +47,7 @@ type Options struct {
 	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
 	// IsUploadedByNodes says that OpenStream passes an Upload, so the files do not pass through this process.
 	IsUploadedByNodes bool
-	// TrustsPresentFiles skips reading the files of earlier backups that the new one shares.
+	// TrustsPresentFiles only probes the files of earlier backups that the new one shares, instead of verifying their hashes.
 	TrustsPresentFiles bool
 	RetryDelay         time.Duration
 	// RebuildDirectory returns once a rebuild of the cluster's directory has ended.
@@ -264,7 +266,11 @@ func (r *shardReceiver) receiveStream(ctx context.Context, attempt int) (listing
 		if err := advanceToEntry(archive, listed.Hash.String()+segmentSuffix); err != nil {
 			return Shard{}, err
 		}
-		if err := r.writeSegment(ctx, archive, listed); err != nil {
+		err := r.writeSegment(ctx, archive, listed)
+		if err == nil { // A bucket may archive new objects at once.
+			err = r.probeSegment(r.shard, listed)
+		}
+		if err != nil {
 			return Shard{}, fmt.Errorf("copying segment [%d, %d]: %w", listed.First, listed.Last, err)
 		}
 		r.present[listed.Hash], r.intact[listed.Hash] = true, true
@@ -303,17 +309,25 @@ func (r *shardReceiver) writeSegment(ctx context.Context, src io.Reader, listed 
 	return r.FS.Rename(path, r.locateSegment(r.shard, listed))
 }
 
-// checkPresentFiles verifies the files that earlier backups copied. The next attempt replaces the damaged ones.
+// checkPresentFiles checks the files that earlier backups copied. The next attempt replaces those that fail.
 func (r *shardReceiver) checkPresentFiles(ctx context.Context, listing Shard) (damage error) {
 	for _, listed := range listing.Segments {
-		if r.intact[listed.Hash] || r.options.TrustsPresentFiles {
+		if r.intact[listed.Hash] {
 			continue
 		}
-		if err := r.readSegment(ctx, r.shard, listed, io.Discard); err != nil {
-			damage = errors.Join(damage, err)
-			delete(r.present, listed.Hash)
-		} else {
+		err := r.probeSegment(r.shard, listed)
+		if err == nil && !r.options.TrustsPresentFiles {
+			err = r.readSegment(ctx, r.shard, listed, io.Discard)
+		}
+		if err == nil {
 			r.intact[listed.Hash] = true
+			continue
+		}
+		damage = errors.Join(damage, err)
+		delete(r.present, listed.Hash)
+		// Any other error of a bucket, such as expired credentials, would repeat for every file, after the client's retries.
+		if r.isRemote() && !errors.Is(err, store.ErrCorruption) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, s3.ErrArchived) {
+			break
 		}
 	}
 	return damage

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -161,6 +162,28 @@ func (d Directory) readSegment(ctx context.Context, shard topology.ShardID, list
 	}
 	defer file.Close()
 	if err := copyVerified(ctx, dst, io.NewSectionReader(file, 0, listed.SizeBytes+1), listed); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// probeSegment returns an error unless a segment's file has the listed size, and can be read now and later. It reads the last byte,
+// because a listing does not show every archive tier, nor a missing permission or encryption key.
+func (d Directory) probeSegment(shard topology.ShardID, listed Segment) error {
+	path := d.locateSegment(shard, listed)
+	file, err := d.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sizeBytes, err := file.Size()
+	if err == nil && sizeBytes != listed.SizeBytes {
+		err = fmt.Errorf("%w: the file has %d bytes, expected %d", store.ErrCorruption, sizeBytes, listed.SizeBytes)
+	}
+	if err == nil {
+		_, err = io.ReadFull(io.NewSectionReader(file, sizeBytes-1, 1), make([]byte, 1))
+	}
+	if err = cmp.Or(err, s3.CheckNotArchived(file)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

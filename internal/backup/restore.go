@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
@@ -101,7 +99,7 @@ func (d Directory) installRollups(ctx context.Context, restored *store.Store, sh
 		return nil
 	}
 	descriptor := store.Descriptor{
-		Last: store.Position{Index: listed.Last}, Days: listed.Days, Files: []store.FileInfo{{Size: listed.SizeBytes, Hash: listed.Hash}},
+		Last: store.Position{Index: listed.Last}, Days: listed.Days, Files: []store.FileInfo{{Size: listed.SizeBytes}},
 	}
 	if err := installFile(restored, descriptor, func(dst io.Writer) error { return d.readSegment(ctx, shard, listed, dst) }); err != nil {
 		return fmt.Errorf("installing the rollups %v: %w", listed.Hash, err)
@@ -109,7 +107,7 @@ func (d Directory) installRollups(ctx context.Context, restored *store.Store, sh
 	return nil
 }
 
-// installFile installs the file whose contents write produces.
+// installFile installs the file whose contents write produces. write must verify them, since descriptor needs no hash.
 func installFile(restored *store.Store, descriptor store.Descriptor, write func(io.Writer) error) error {
 	download, err := restored.BeginDownload(descriptor)
 	if err != nil {
@@ -119,13 +117,14 @@ func installFile(restored *store.Store, descriptor store.Descriptor, write func(
 	if err := write(writerFunc(download.Write)); err != nil {
 		return err
 	}
+	download.AdoptReceivedHash()
 	if err := download.Finish(); err != nil {
 		return err
 	}
 	return restored.Install(download, restored.Durable())
 }
 
-// installSegment reads the file twice, because a download needs the hash of the changed file in advance.
+// installSegment installs a segment with the position last in its footer. It reads only the last pages of the file twice.
 func (d Directory) installSegment(ctx context.Context, restored *store.Store, shard topology.ShardID, listed Segment, last store.Position) error {
 	original := d.openSegment(shard, listed)
 	keptBytes, tail, err := original.ReplacePosition(last)
@@ -145,13 +144,8 @@ func (d Directory) installSegment(ctx context.Context, restored *store.Store, sh
 		}
 		return err
 	}
-	hasher := xxh3.New()
-	if err := writeChanged(hasher); err != nil {
-		return err
-	}
 	descriptor := store.Descriptor{
-		First: listed.First, Last: last, FlushSeconds: listed.FlushSeconds,
-		Files: []store.FileInfo{{Size: keptBytes + int64(len(tail)), Hash: hasher.Sum128().Bytes()}},
+		First: listed.First, Last: last, FlushSeconds: listed.FlushSeconds, Files: []store.FileInfo{{Size: keptBytes + int64(len(tail))}},
 	}
 	if err := installFile(restored, descriptor, writeChanged); err != nil {
 		return fmt.Errorf("installing segment [%d, %d]: %w", listed.First, listed.Last, err)

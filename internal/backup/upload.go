@@ -16,7 +16,7 @@ import (
 const (
 	// maxUploadCount bounds the shards that one node uploads at once. Each takes uploadBytes, and together at most half of memory.Maintenance.
 	maxUploadCount    = 4
-	uploadBytes       = s3.PartBytes + 2*chunkBytes
+	uploadBytes       = s3.UploadBytes + 2*chunkBytes
 	heartbeatInterval = 5 * time.Second
 )
 

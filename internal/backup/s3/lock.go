@@ -13,7 +13,30 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
+// errLeaseExpired ends the operations of a file system whose lock another command may have taken.
 var errLeaseExpired = errors.New("the lock in the bucket could not be renewed")
+
+// maxLockCount bounds the attempts of RunLocked.
+const maxLockCount = 10
+
+// RunLocked calls run with the result of Lock. If run fails because the lease has expired, as during throttling, it locks again and repeats run.
+func (f *FS) RunLocked(lease time.Duration, run func(locked *FS) error) error {
+	for attempt := 1; ; attempt++ {
+		locked, unlock, err := f.Lock(lease)
+		if err == nil {
+			err = run(locked)
+			unlock()
+		}
+		if !errors.Is(err, errLeaseExpired) || attempt == maxLockCount {
+			return err
+		}
+		select {
+		case <-time.After(lease): // The object of the lost lock may remain until then.
+		case <-f.ctx.Done():
+			return err
+		}
+	}
+}
 
 // Lock takes exclusive access to Root, and returns a file system whose operations fail once that is lost.
 // Each contender stores an object and then lists the others, so of two at least one sees the other.

@@ -24,13 +24,17 @@ import (
 )
 
 const (
-	// PartBytes is the memory of one upload. An object has at most 10,000 parts.
+	// PartBytes is the size of one request of an upload. An object has at most 10,000 parts.
 	PartBytes = 8 << 20
+	// UploadBytes is the memory of one upload: a part, and its copy in throttlingRetrier.
+	UploadBytes = 2 * PartBytes
+	// globalHost stands for the regional endpoint of a bucket in Amazon S3.
+	globalHost = "s3.amazonaws.com"
 	// readTimeout bounds one call of ReadAt, and the wait for the next object of a listing.
 	readTimeout = 90 * time.Second
 )
 
-// Config locates a prefix. Credentials come only from here, never from the machine's environment or metadata service.
+// Config locates a prefix.
 type Config struct {
 	URL             string `json:"url"`      // s3://BUCKET/PREFIX
 	Endpoint        string `json:"endpoint"` // Such as https://s3.example.com; default: Amazon S3.
@@ -49,21 +53,29 @@ type FS struct {
 	bucket string
 	Root   string // /PREFIX
 
+	config      Config
+	credentials *credentials.Credentials
+	throttling  *throttlingRetrier
 	unknown     *unknownCounter
 	listTimeout time.Duration
 }
 
 // New makes no request. The end of ctx releases the connections.
+// The credentials come only from config, so that a client cannot make a node use those of its machine.
 func New(ctx context.Context, config Config) (*FS, error) {
+	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
+		return nil, errors.New("access_key_id or secret_access_key is empty")
+	}
+	return newFS(ctx, config, credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, config.SessionToken))
+}
+
+func newFS(ctx context.Context, config Config, keys *credentials.Credentials) (*FS, error) {
 	location, hasScheme := strings.CutPrefix(config.URL, "s3://")
 	bucket, prefix, _ := strings.Cut(location, "/")
 	if !hasScheme || bucket == "" {
 		return nil, fmt.Errorf("the URL is %.100q, expected s3://BUCKET/PREFIX", config.URL)
 	}
-	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
-		return nil, errors.New("an S3 URL needs the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-	}
-	endpoint, err := url.Parse(cmp.Or(config.Endpoint, "https://s3.amazonaws.com"))
+	endpoint, err := url.Parse(cmp.Or(config.Endpoint, "https://"+globalHost))
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("the S3 endpoint is %.100q, expected http://HOST:PORT or https://HOST", config.Endpoint)
 	}
@@ -73,15 +85,24 @@ func New(ctx context.Context, config Config) (*FS, error) {
 		return nil, err
 	}
 	unknown := &unknownCounter{transport: responseBuffer{transport}}
+	throttling := &throttlingRetrier{transport: unknown}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, config.SessionToken),
-		Secure: isSecure, Region: config.Region, Transport: listingValidator{unknown},
+		Creds: keys, Secure: isSecure, Region: config.Region, Transport: listingValidator{regionRetrier{throttling}},
 	})
 	if err != nil {
 		return nil, err
 	}
+	// The client replaces a host of Amazon with a dual-stack name from its own table of regions, which a firewall or a VPC endpoint may not
+	// admit. Only the setting for acceleration makes it keep a host, and it refuses that for a bucket with a dot.
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+	if endpoint.Hostname() != globalHost && !strings.Contains(bucket, ".") {
+		client.SetS3TransferAccelerate(endpoint.Host)
+	}
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
-	return &FS{ctx: ctx, client: client, bucket: bucket, Root: path.Join("/", prefix), unknown: unknown, listTimeout: readTimeout}, nil
+	return &FS{
+		ctx: ctx, client: client, bucket: bucket, Root: path.Join("/", prefix),
+		config: config, credentials: keys, throttling: throttling, unknown: unknown, listTimeout: readTimeout,
+	}, nil
 }
 
 // unknownCounter sees each request, also those that the client repeats.
@@ -151,13 +172,15 @@ func (f *FS) listObjects(directory string) (objects []minio.ObjectInfo, err erro
 	prefix := formatKey(strings.TrimSuffix(directory, "/") + "/")
 	ctx, cancel := context.WithCancelCause(f.ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(f.listTimeout, func() { cancel(fmt.Errorf("received no object for %v", f.listTimeout)) })
-	defer watchdog.Stop()
+	onStall := func() { cancel(fmt.Errorf("received no object for %v", f.listTimeout)) }
+	stopWatchdog := f.throttling.watchStall(f.listTimeout, onStall)
+	defer func() { stopWatchdog() }()
 	for object := range f.client.ListObjectsIter(ctx, f.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
 			return nil, f.wrapError("list", directory, cmp.Or(context.Cause(ctx), object.Err))
 		}
-		watchdog.Reset(f.listTimeout)
+		stopWatchdog()
+		stopWatchdog = f.throttling.watchStall(f.listTimeout, onStall)
 		if object.Key != prefix {
 			objects = append(objects, object)
 		}
@@ -217,7 +240,9 @@ func (f *FS) Open(filePath string) (vfs.File, error) {
 		cancel()
 		return nil, err
 	}
-	return &file{bucket: f, path: filePath, etag: info.ETag, object: object, sizeBytes: info.Size, ctx: ctx, cancel: cancel}, nil
+	return &file{
+		bucket: f, path: filePath, etag: info.ETag, isTemporaryCopy: info.Restore != nil, object: object, sizeBytes: info.Size, ctx: ctx, cancel: cancel,
+	}, nil
 }
 
 func (f *FS) openObject(ctx context.Context, filePath string) (object *minio.Object, info minio.ObjectInfo, err error) {
@@ -234,6 +259,8 @@ type file struct {
 
 	bucket     *FS
 	path, etag string
+	// isTemporaryCopy says that the object is archived, and its retrieval has been requested.
+	isTemporaryCopy bool
 
 	mutex     sync.Mutex
 	object    *minio.Object
@@ -251,10 +278,12 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	if offset >= f.sizeBytes {
 		return 0, io.EOF
 	}
-	defer time.AfterFunc(readTimeout, f.cancel).Stop()
+	defer f.bucket.throttling.watchStall(readTimeout, f.cancel)()
 	count, err := f.readWithRetries(buffer[:min(int64(len(buffer)), f.sizeBytes-offset)], offset)
 	if err == nil && count < len(buffer) {
 		err = io.EOF
+	} else if minio.ToErrorResponse(err).Code == archivedCode {
+		err = fmt.Errorf("%w; request its retrieval from the provider: %w", ErrArchived, err)
 	}
 	return count, err
 }

@@ -104,3 +104,28 @@ func TestPagedListingIsCompleteOrFails(t *testing.T) {
 		}
 	}
 }
+
+// Presigning shows the URL of a request, and sends none if the region is known.
+func TestEndpointIsUsedAsGiven(t *testing.T) {
+	for _, test := range []struct{ endpoint, region, bucket, expectedHost string }{
+		{"https://s3.eu-west-1.amazonaws.com", "", "backups", "backups.s3.eu-west-1.amazonaws.com"},
+		{"https://s3.eu-west-1.amazonaws.com", "", "wind.backups", "s3.eu-west-1.amazonaws.com"},
+		{"https://s3.dualstack.eu-west-1.amazonaws.com", "", "wind.backups", "s3.dualstack.eu-west-1.amazonaws.com"},
+		{"https://s3-eu-west-1.amazonaws.com", "", "backups", "backups.s3-eu-west-1.amazonaws.com"},
+		{"https://s3.xx-future-1.amazonaws.com", "", "backups", "backups.s3.xx-future-1.amazonaws.com"},
+		{"https://s3.example.com:9000", "test", "backups", "s3.example.com:9000"},
+		{"", "eu-west-1", "backups", "backups.s3.eu-west-1.amazonaws.com"},
+	} {
+		bucket, err := New(t.Context(), Config{
+			URL: "s3://" + test.bucket, Endpoint: test.endpoint, Region: test.region, AccessKeyID: "key", SecretAccessKey: "secret",
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		bucket.unknown.transport = &throttlingServer{} // No request may leave the process.
+		target, err := bucket.client.PresignedGetObject(t.Context(), test.bucket, "file", time.Minute, nil)
+		if err != nil || target.Host != test.expectedHost {
+			t.Errorf("endpoint %q: URL %v and error %v, expected the host %s", test.endpoint, target, err, test.expectedHost)
+		}
+	}
+}

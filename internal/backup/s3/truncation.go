@@ -22,13 +22,12 @@ const (
 	maxBufferedBytes = 8 << 20
 )
 
-// responseBuffer reads each response body other than an object's, so that a truncation fails the request and the client retries it.
-type responseBuffer struct{ transport http.RoundTripper }
+// regionRetrier repeats the request for the bucket's region, which has no body, and which the client never retries.
+type regionRetrier struct{ transport http.RoundTripper }
 
-func (b responseBuffer) RoundTrip(request *http.Request) (*http.Response, error) {
+func (r regionRetrier) RoundTrip(request *http.Request) (*http.Response, error) {
 	for attempt := 1; ; attempt++ {
-		response, err := b.fetchResponse(request)
-		// The client never retries its request for the bucket's region, which has no body.
+		response, err := r.transport.RoundTrip(request)
 		isAnswered := err == nil && response.StatusCode < http.StatusInternalServerError && response.StatusCode != http.StatusTooManyRequests
 		if isAnswered || !request.URL.Query().Has("location") || attempt == maxAttemptCount || os.IsTimeout(err) || request.Context().Err() != nil {
 			return response, err
@@ -39,7 +38,10 @@ func (b responseBuffer) RoundTrip(request *http.Request) (*http.Response, error)
 	}
 }
 
-func (b responseBuffer) fetchResponse(request *http.Request) (*http.Response, error) {
+// responseBuffer reads each response body other than an object's, so that a truncation fails the request and the client retries it.
+type responseBuffer struct{ transport http.RoundTripper }
+
+func (b responseBuffer) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := b.transport.RoundTrip(request)
 	if err != nil || request.Method == http.MethodGet && request.URL.RawQuery == "" && response.StatusCode < http.StatusMultipleChoices {
 		return response, err

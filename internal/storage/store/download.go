@@ -162,6 +162,11 @@ func (d *Download) Write(data []byte) error {
 	return nil
 }
 
+// AdoptReceivedHash replaces the descriptor's hash with that of the received bytes, for a caller that has verified them itself.
+func (d *Download) AdoptReceivedHash() {
+	d.descriptor.Files = []FileInfo{{Size: d.descriptor.Bytes(), Hash: d.hasher.Sum128().Bytes()}}
+}
+
 // Finish verifies the file and makes it durable. After an error, the download can only be closed.
 func (d *Download) Finish() error {
 	if d.finished != nil {
