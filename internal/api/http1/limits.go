@@ -60,6 +60,8 @@ type usage struct {
 	isInHandler atomic.Bool
 	// isAnswering lasts from the start of a handler until net/http waits for the next request.
 	isAnswering atomic.Bool
+	// isHeaderTimedOut means that a read has timed out since net/http began to wait for the request, and before any handler.
+	isHeaderTimedOut atomic.Bool
 }
 
 func (u *usage) grow(sizeBytes int64, isHeader bool) error {
@@ -219,6 +221,7 @@ func (s *Server) trackHandovers(standard *http.Server) {
 			defer s.mutex.Unlock()
 			if owner := s.handedOver[socket]; owner != nil {
 				owner.usage.isAnswering.Store(false)
+				owner.usage.isHeaderTimedOut.Store(false)
 			}
 		}
 	}

@@ -233,16 +233,22 @@ func (s *replaySocket) Read(dst []byte) (int, error) {
 			s.Close()
 			return 0, net.ErrClosed
 		}
-		// net/http would answer a header that times out in mid-line with 400, on which collectors discard their batch.
-		// Its reads of one byte only watch for a disconnect, and always end with a timeout.
-		if len(dst) > 1 && errors.Is(err, os.ErrDeadlineExceeded) && !s.owner.usage.isAnswering.Load() {
-			s.Close()
+		if errors.Is(err, os.ErrDeadlineExceeded) && !s.owner.usage.isAnswering.Load() {
+			s.owner.usage.isHeaderTimedOut.Store(true)
 		}
 		return count, err
 	}
 	count := copy(dst, s.unread)
 	s.unread = s.unread[count:]
 	return count, nil
+}
+
+// Write drops the 400 with which net/http answers a header that times out in mid-line, because collectors discard their batch on it.
+func (s *replaySocket) Write(data []byte) (int, error) {
+	if s.owner.usage.isHeaderTimedOut.Load() {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return s.Conn.Write(data)
 }
 
 // CloseWrite lets the client read a response before the reset that unread data causes.
