@@ -361,6 +361,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Prometheus"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/alerts:
+    get:
+      summary: Always empty
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Always empty
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/query_exemplars:
     get:
       summary: Always empty

@@ -6,14 +6,13 @@ import (
 	"regexp/syntax"
 	"strings"
 
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 )
 
 // Compiling a regular expression cannot be interrupted, and a few bytes can expand to megabytes. So patterns
 // are measured first, in units of one literal character, with their counted repetitions expanded.
 const (
-	// MaxRegexpSize bounds the regular expressions of one request. A list of 30,000 turbines in parentheses has 210,000.
+	// MaxRegexpSize bounds the regular expressions of one request.
 	MaxRegexpSize = 1 << 18
 	// regexpUnitBytes is the memory that compiling takes per unit.
 	regexpUnitBytes = 576
@@ -42,21 +41,13 @@ func (m *RegexpMeter) AddExpression(text string) error {
 	if !strings.Contains(text, "~") {
 		return nil
 	}
-	lexer := parser.Lex(text)
-	var item parser.Item
-	for isPattern := false; ; isPattern = item.Typ == parser.EQL_REGEX || item.Typ == parser.NEQ_REGEX || isPattern && item.Typ == parser.COMMENT {
-		lexer.NextItem(&item)
-		if item.Typ == parser.EOF || item.Typ == parser.ERROR {
-			return nil
-		}
-		if !isPattern || item.Typ != parser.STRING {
-			continue
-		}
+	for item := range listMatcherPatterns(text) {
 		pattern, _ := strutil.Unquote(item.Val) // An invalid string is never compiled.
 		if err := m.AddMatcher(pattern); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // AddMatcher adds the pattern of a label matcher.

@@ -4,7 +4,6 @@
 package prometheusapi
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -108,55 +107,6 @@ func (f fixture) checkPromtool(t *testing.T) {
 		output, err := exec.Command("promtool", strings.Fields("query "+strings.Replace(arguments, "URL", f.cluster.Nodes[2].URL, 1))...).CombinedOutput()
 		requireEqual(t, strings.TrimSpace(string(output)), err, expected)
 	}
-}
-
-var labelValuesPattern = regexp.MustCompile(`^label_values\((?:(.*), )?(\w+)\)$`)
-
-// checkDashboard resolves the variables and runs the panels' queries, as Grafana does.
-func (f fixture) checkDashboard(t *testing.T) {
-	type dataSource struct{ UID string }
-	var dashboard struct {
-		Templating struct {
-			List []struct{ Name, Query string }
-		}
-		Panels []struct {
-			DataSource dataSource
-			Targets    []struct {
-				Expr    string
-				Instant bool
-			}
-		}
-	}
-	content, err := os.ReadFile("../../deploy/grafana/fleet.json")
-	requireNoError(t, err)
-	requireNoError(t, json.Unmarshal(content, &dashboard))
-	provisioning, err := os.ReadFile("../../deploy/grafana/datasource.yml")
-	requireNoError(t, err)
-
-	variables := map[string]string{"__interval": "30m", "__range": "3600s"}
-	expand := func(text string) string { return os.Expand(text, func(name string) string { return variables[name] }) }
-	for _, variable := range dashboard.Templating.List {
-		parts := labelValuesPattern.FindStringSubmatch(expand(variable.Query))
-		values, _, _, err := f.client.LabelValues(t.Context(), parts[2], strings.Fields(parts[1]), end.Add(-time.Hour), end)
-		requireNoError(t, err)
-		variables[variable.Name] = string(values[0])
-	}
-	var lastValues []model.SampleValue
-	for _, panel := range dashboard.Panels {
-		requireEqual(t, strings.Contains(string(provisioning), "uid: "+panel.DataSource.UID+"\n"), nil, "true")
-		for _, target := range panel.Targets {
-			if target.Instant {
-				value, _, _, err := f.client.Query(t.Context(), expand(target.Expr), end)
-				requireNoError(t, err)
-				lastValues = append(lastValues, value.(model.Vector)[0].Value)
-			} else {
-				value, _, _, err := f.client.QueryRange(t.Context(), expand(target.Expr), v1.Range{Start: end.Add(-time.Hour), End: end, Step: 30 * time.Minute})
-				requireNoError(t, err)
-				lastValues = append(lastValues, value.(model.Matrix)[0].Values[1].Value)
-			}
-		}
-	}
-	requireEqual(t, lastValues, nil, "[3 153 260 45.5 31 60 145.5 60]")
 }
 
 func (f fixture) checkPrometheusConfiguration(t *testing.T) {

@@ -60,7 +60,7 @@ func TestSpoolLimitGivesErrorStatus(t *testing.T) {
 // TestNativeRoutesRefuseWhatTheyIgnore covers every route, so that a new one must use addNative or be listed here.
 func TestNativeRoutesRefuseWhatTheyIgnore(t *testing.T) {
 	foreignPaths := []string{
-		"write", "query", "series", "label", "status/buildinfo", "metadata", "rules", "rejected_lines",
+		"write", "query", "series", "label", "status/buildinfo", "metadata", "rules", "alerts", "rejected_lines",
 	}
 	checkedCount := 0
 routes:

@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"mime"
 	"net/http"
 	"runtime"
 	"slices"
@@ -21,6 +23,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 const (
@@ -29,33 +32,58 @@ const (
 	// maxPrometheusSeconds bounds times and durations, so that they fit in milliseconds. Clients send such times for "unbounded".
 	maxPrometheusSeconds = 1e13
 	truncationWarning    = "results truncated due to limit"
+	// maxMultipartBytes holds the longest expression. No part of such a form goes to a temporary file.
+	maxMultipartBytes = 2 << 20
 )
 
 var errLimitReached = errors.New("limit reached")
 
-func registerPrometheusRoutes(routes *routeTable, service *query.Service) {
-	api := prometheusAPI{service: service, engine: promapi.NewEngine(service)}
+// unboundedInstants holds Prometheus's least and greatest time, whose years RFC 3339 cannot express, in Unix seconds.
+var unboundedInstants = map[string]int64{
+	"-292273086-05-16T16:47:06Z": -maxPrometheusSeconds, "292277025-08-18T07:12:54.999999999Z": maxPrometheusSeconds,
+}
+
+// unsupportedQueryParameters count the samples that Prometheus's engine reads. Here the shards reduce most of them first.
+var unsupportedQueryParameters = []string{"stats", "cost", "max_samples_read"}
+
+func registerPrometheusRoutes(routes *routeTable, service *query.Service, loadRetention func() (store.Floors, store.Directions)) {
+	api := prometheusAPI{service: service, engine: promapi.NewEngine(service), loadRetention: loadRetention}
 	for path, serve := range map[string]func(*http.Request, *prometheusParameters, *prometheusWriter) error{
 		"query": api.serveInstantQuery, "query_range": api.serveRangeQuery,
 		"series": api.serveSeries, "labels": api.serveLabelNames, "label/{name}/values": api.serveLabelValues,
 		"status/buildinfo": serveConstant(map[string]any{"version": prometheusVersion, "goVersion": runtime.Version(), "features": struct{}{}}),
 		"metadata":         serveConstant(struct{}{}),
 		"rules":            serveConstant(map[string][]string{"groups": {}}),
+		"alerts":           serveConstant(map[string][]string{"alerts": {}}),
 		"query_exemplars":  serveConstant([]string{}),
 	} {
 		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request, ticket *query.Ticket) {
+			if err := parseMultipartBody(response, request); err != nil {
+				writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
+				return
+			}
 			serveAnswer(response, request, service, "application/json", func(sink format.Sink) error {
-				if err := ticket.ChargePatterns(slices.Concat(request.Form["query"], request.Form["match[]"])); err != nil {
+				parameters := &prometheusParameters{newReadParameters(request)}
+				if err := parameters.preparePatterns(ticket); err != nil {
 					return err
 				}
 				writer := newPrometheusWriter(sink)
 				defer writer.release()
-				return serve(request, &prometheusParameters{newReadParameters(request)}, writer)
+				return serve(request, parameters, writer)
 			})
 		})
 		routes.add("GET /api/v1/"+path, roleRead, handler)
 		routes.add("POST /api/v1/"+path, roleRead, handler)
 	}
+}
+
+// parseMultipartBody adds the fields of a multipart form to those of request, as Prometheus does.
+func parseMultipartBody(response http.ResponseWriter, request *http.Request) error {
+	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != "multipart/form-data" {
+		return nil
+	}
+	request.Body = http.MaxBytesReader(response, request.Body, maxMultipartBytes)
+	return request.ParseMultipartForm(maxMultipartBytes)
 }
 
 func serveConstant(data any) func(*http.Request, *prometheusParameters, *prometheusWriter) error {
@@ -66,8 +94,9 @@ func serveConstant(data any) func(*http.Request, *prometheusParameters, *prometh
 }
 
 type prometheusAPI struct {
-	service *query.Service
-	engine  *promapi.Engine
+	service       *query.Service
+	engine        *promapi.Engine
+	loadRetention func() (store.Floors, store.Directions)
 }
 
 func (a prometheusAPI) serveInstantQuery(request *http.Request, parameters *prometheusParameters, writer *prometheusWriter) error {
@@ -91,11 +120,20 @@ func (a prometheusAPI) serveRangeQuery(request *http.Request, parameters *promet
 func (a prometheusAPI) evaluateQuery(ctx context.Context, parameters *prometheusParameters, request promapi.Request, writer *prometheusWriter) error {
 	options := parameters.parseOptions()
 	limit := parameters.parseCount("limit")
-	request.Expression, request.Lookback = parameters.get("query"), parameters.parseInterval("lookback_delta")
+	for _, name := range unsupportedQueryParameters {
+		if text := parameters.get(name); text != "" && text != "false" && text != "0" {
+			parameters.fail("the parameter %s is not supported; omit it", name)
+		}
+	}
+	request.Expression, request.Lookback = parameters.get("query"), parameters.parseOptionalInterval("lookback_delta")
 	request.Timeout = options.Timeout
+	if maxDuration := parameters.parseOptionalInterval("max_query_duration"); maxDuration > 0 {
+		request.Timeout = min(maxDuration, cmp.Or(options.Timeout, query.MaxTimeout))
+	}
 	request.Consistency = options.Consistency
 	request.MaxSeries = options.MaxSeries
 	request.AcceptsSourceVector = limit == 0
+	request.Floors, request.Directions = a.loadRetention()
 	if parameters.err != nil {
 		return parameters.err
 	}
@@ -210,7 +248,21 @@ func (p *prometheusParameters) parseInstant(name string) (time.Time, bool) {
 	if seconds, err := strconv.ParseFloat(text, 64); err == nil && !math.IsNaN(seconds) {
 		return time.UnixMilli(int64(math.Round(1000 * max(-maxPrometheusSeconds, min(seconds, maxPrometheusSeconds))))), true
 	}
+	if seconds, isUnbounded := unboundedInstants[text]; isUnbounded {
+		return time.Unix(seconds, 0), true
+	}
 	return p.parseTime(name)
+}
+
+// parseOptionalInterval is parseInterval for a parameter whose value 0 selects the default.
+func (p *prometheusParameters) parseOptionalInterval(name string) time.Duration {
+	if seconds, err := strconv.ParseFloat(p.get(name), 64); err == nil && seconds == 0 {
+		return 0
+	}
+	if duration, err := model.ParseDuration(p.get(name)); err == nil {
+		return time.Duration(duration)
+	}
+	return p.parseInterval(name)
 }
 
 // parseInterval returns a positive duration, or 0 if the parameter is missing.
@@ -238,7 +290,7 @@ func (p *prometheusParameters) parseCount(name string) int {
 
 func (p *prometheusParameters) parseOptions() query.Request {
 	return query.Request{
-		Range: row.AllTime, Timeout: p.parseInterval("timeout"), MaxSeries: p.parseCount("max_series"),
+		Range: row.AllTime, Timeout: min(p.parseInterval("timeout"), query.MaxTimeout), MaxSeries: p.parseCount("max_series"),
 		Consistency: parseChoice(p.readParameters, "consistency", readConsistencies, "leader or follower"),
 	}
 }

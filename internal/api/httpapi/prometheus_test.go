@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"math"
 	"math/rand/v2"
@@ -28,27 +29,44 @@ func TestPrometheusAnswers(t *testing.T) {
 	cluster.Write(querytest.MakeKey("turbine", "t2"), 600e9, row.NamedField{Name: "speed", Value: row.FloatValue(math.Inf(1))})
 	const power = `{"__name__":"power","site id":"\"7\"","turbine":"t1"}`
 	for call, expected := range map[string]string{
-		"query?query=1+1&time=4":                                  `{"resultType":"scalar","result":[4,"2"]}`,
-		`query?query="text"&time=4`:                               `{"resultType":"string","result":[4,"text"]}`,
-		"query?query=power&time=1.5":                              `{"resultType":"vector","result":[{"metric":` + power + `,"value":[1.5,"-0.25"]}]}`,
-		"query?query=power&time=400":                              `{"resultType":"vector","result":[]}`,
-		"query?query=sum(power)&time=4e2&lookback_delta=10m":      `{"resultType":"vector","result":[{"metric":{},"value":[400,"-0.25"]}]}`,
-		"query?query=power[1h]&time=1970-01-01T00:01:00Z":         `{"resultType":"matrix","result":[{"metric":` + power + `,"values":[[1.5,"-0.25"]]}]}`,
-		"query_range?query=max(speed)&start=599&end=601&step=0.5": `{"resultType":"matrix","result":[{"metric":{},"values":[[600,"+Inf"],[600.5,"+Inf"],[601,"+Inf"]]}]}`,
-		`series?match[]={__name__!=""}&start=1.5&end=1.5`:         `[` + power + `]`,
-		`labels?match[]={__name__!=""}`:                           `["__name__","site id","turbine"]`,
-		"label/U__site_20_id/values?":                             `["\"7\""]`,
-		"label/turbine/values?match[]=speed&limit=0":              `["t2"]`,
-		"label/turbine/values?limit=1":                            `["t1"],"warnings":["results truncated due to limit"]`,
-		"label/absent/values?":                                    `[]`,
-		"metadata?":                                               `{}`,
-		"rules?":                                                  `{"groups":[]}`,
-		"query_exemplars?start=1700000000000":                     `[]`,
+		"query?query=1+1&time=4":                                       `{"resultType":"scalar","result":[4,"2"]}`,
+		`query?query="text"&time=4`:                                    `{"resultType":"string","result":[4,"text"]}`,
+		"query?query=power&time=1.5":                                   `{"resultType":"vector","result":[{"metric":` + power + `,"value":[1.5,"-0.25"]}]}`,
+		"query?query=power&time=400":                                   `{"resultType":"vector","result":[]}`,
+		"query?query=sum(power)&time=4e2&lookback_delta=10m":           `{"resultType":"vector","result":[{"metric":{},"value":[400,"-0.25"]}]}`,
+		"query?query=power[1h]&time=1970-01-01T00:01:00Z":              `{"resultType":"matrix","result":[{"metric":` + power + `,"values":[[1.5,"-0.25"]]}]}`,
+		"query_range?query=max(speed)&start=599&end=601&step=0.5":      `{"resultType":"matrix","result":[{"metric":{},"values":[[600,"+Inf"],[600.5,"+Inf"],[601,"+Inf"]]}]}`,
+		`series?match[]={__name__!=""}&start=1.5&end=1.5`:              `[` + power + `]`,
+		`labels?match[]={__name__!=""}`:                                `["__name__","site id","turbine"]`,
+		"label/U__site_20_id/values?":                                  `["\"7\""]`,
+		"label/turbine/values?match[]=speed&limit=0":                   `["t2"]`,
+		"label/turbine/values?limit=1":                                 `["t1"],"warnings":["results truncated due to limit"]`,
+		"label/absent/values?":                                         `[]`,
+		"alerts?":                                                      `{"alerts":[]}`,
+		"query?query=power&time=2&timeout=25h&lookback_delta=0&stats=": `{"resultType":"vector","result":[{"metric":` + power + `,"value":[2,"-0.25"]}]}`,
+		"label/turbine/values?start=-292273086-05-16T16:47:06Z&end=292277025-08-18T07:12:54.999999999Z": `["t1","t2"]`,
+		"label/turbine/values?start=700&end=1":                                                          `[]`,
+		"metadata?":                                                                                     `{}`,
+		"rules?":                                                                                        `{"groups":[]}`,
+		"query_exemplars?start=1700000000000":                                                           `[]`,
 	} {
 		expected = `{"status":"success","data":` + expected + `}`
 		if status, body, err := postRead(t, baseURL, call); status != http.StatusOK || body != expected || err != nil {
 			t.Errorf("%s: %d %s (%v), expected %s", call, status, body, err, expected)
 		}
+	}
+}
+
+func TestPrometheusMultipartForm(t *testing.T) {
+	_, baseURL := startReadServer(t)
+	const form = "--b\r\nContent-Disposition: form-data; name=\"query\"\r\n\r\n6*7\r\n--b--\r\n"
+	response, err := http.Post(baseURL+"query?time=4", "multipart/form-data; boundary=b", strings.NewReader(form))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body, err := io.ReadAll(response.Body); err != nil || !strings.Contains(string(body), `[4,"42"]`) {
+		t.Errorf("answer = %s (%v), expected 42 at time 4", body, err)
 	}
 }
 
@@ -63,7 +81,8 @@ func TestPrometheusErrors(t *testing.T) {
 		}
 	}
 	for _, call := range []string{
-		"query?query=sum(", "query?query=1&time=NaN", "query?query=1&time=1700000000000", "query?query=1&limit=-1", "query?query=1&timeout=25h",
+		"query?query=sum(", "query?query=1&time=NaN", "query?query=1&time=1700000000000", "query?query=1&limit=-1", "query?query=1&timeout=0",
+		"query?query=1&stats=all", "query?query=1&cost=true", "query_range?query=1&start=0&end=1&step=1&max_samples_read=5",
 		"query_range?query=1&start=0&end=1", "query_range?query=1&start=0&end=1&step=0", "query_range?query=1&start=2&end=1&step=1",
 		"query_range?query=1&start=0&end=11001&step=1", "query_range?query=power[1m]&start=0&end=1&step=1", "series?", "labels?match[]={",
 	} {
@@ -74,6 +93,7 @@ func TestPrometheusErrors(t *testing.T) {
 	cluster.SetRefusal(func(topology.NodeID, topology.ShardID) error { return replica.ErrRecovering })
 	requireError("query?query=power&timeout=0.05", "503 timeout")
 	requireError("query?query=rate(power[1m:] @ 0)&timeout=50ms", "503 timeout")
+	requireError("query?query=power&timeout=1h&max_query_duration=50ms", "503 timeout")
 	requireError("query?query=power", "503 unavailable")
 }
 

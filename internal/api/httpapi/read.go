@@ -50,7 +50,7 @@ func registerReadRoutes(routes *routeTable, service *query.Service, getReadingsF
 			serveAnswer(response, request, service, outputFormat.ContentType, func(sink format.Sink) error {
 				parameters := newReadParameters(request)
 				parameters.readingsFloor = getReadingsFloor()
-				if err := ticket.ChargePatterns(parameters.form["match[]"]); err != nil {
+				if err := parameters.preparePatterns(ticket); err != nil {
 					return err
 				}
 				call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}

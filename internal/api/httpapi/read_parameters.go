@@ -44,6 +44,16 @@ func (p *readParameters) fail(message string, arguments ...any) {
 
 func (p *readParameters) get(name string) string { return p.form.Get(name) }
 
+// preparePatterns must precede the parsing of selectors and expressions, which compiles their regular expressions.
+func (p *readParameters) preparePatterns(ticket *query.Ticket) error {
+	for _, texts := range [...][]string{p.form["query"], p.form["match[]"]} {
+		for index, text := range texts {
+			texts[index] = query.SimplifyLiteralLists(text)
+		}
+	}
+	return ticket.ChargePatterns(slices.Concat(p.form["query"], p.form["match[]"]))
+}
+
 // parseChoice returns the value that the parameter names, or that of the empty name if it is missing.
 func parseChoice[T any](p *readParameters, name string, choices map[string]T, expected string) T {
 	value, ok := choices[p.get(name)]

@@ -87,7 +87,7 @@ func (s *Server) buildRoutes() *routeTable {
 	registerBackupRoutes(routes, s.node)
 	registerWriteRoutes(routes, s.node.Writer)
 	registerReadRoutes(routes, s.node.Queries, s.node.Retention.ReadingsFloor)
-	registerPrometheusRoutes(routes, s.node.Queries)
+	registerPrometheusRoutes(routes, s.node.Queries, s.node.Retention.LoadSettings)
 	routes.add("GET /{$}", rolePublic, console.ServeFile)
 	routes.add("GET /static/", rolePublic, console.ServeFile)
 	return routes

@@ -40,7 +40,7 @@ func (r *rewriter) matchCall(node *parser.Call, times schedule) (found leaf, ok 
 
 // loadCall replaces node with its result from the shards.
 func (r *rewriter) loadCall(ctx context.Context, node *parser.Call, found leaf) error {
-	series, err := r.loader.loadSeries(ctx, found.selector.LabelMatchers, found.windows)
+	series, err := r.loadSeries(ctx, found)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,11 @@ func (r *rewriter) annotateCall(node *parser.Call, name string) {
 		slices.ContainsFunc(counterSuffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) }) {
 		return
 	}
+	r.addAnnotation(annotations.NewPossibleNonCounterInfo(name, node.Args[0].PositionRange()))
+}
+
+func (r *rewriter) addAnnotation(annotation error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.annotations.Add(annotations.NewPossibleNonCounterInfo(name, node.Args[0].PositionRange()))
+	r.annotations.Add(annotation)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 const (
@@ -72,6 +73,9 @@ type Request struct {
 	MaxSeries   int // For each selector. Zero means query.DefaultMaxSeries.
 	// AcceptsSourceVector allows a SourceVector as the result, in place of a promql.Vector.
 	AcceptsSourceVector bool
+	// Floors and Directions are the cluster's retention settings.
+	Floors     store.Floors
+	Directions store.Directions
 }
 
 // Prepare parses a query. Every error means that the request is invalid.
@@ -81,7 +85,7 @@ func (e *Engine) Prepare(ctx context.Context, request Request) (promql.Query, er
 		return nil, err
 	}
 	prepared := &preparedQuery{owner: e, acceptsSourceVector: request.AcceptsSourceVector && request.Step == 0, loader: loader{
-		service: e.service, memory: e.service.NewReservation(),
+		service: e.service, memory: e.service.NewReservation(), floors: request.Floors, directions: request.Directions,
 		template: query.Request{Consistency: request.Consistency, MaxSeries: request.MaxSeries, Timeout: cmp.Or(request.Timeout, query.DefaultTimeout)},
 	}}
 	options := promql.NewPrometheusQueryOpts(false, request.Lookback, nil)

@@ -20,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // Estimates of heap use, with the engine's copies.
@@ -34,6 +35,8 @@ type loader struct {
 	template    query.Request
 	memory      *query.Reservation
 	labelGrowth labelGrowth
+	floors      store.Floors
+	directions  store.Directions
 	// sampleCount estimates the samples that the engine will process.
 	sampleCount atomic.Int64
 	values      *codec.Column // Of a SourceVector.
@@ -43,6 +46,12 @@ func (l *loader) buildRequest(matchers []*labels.Matcher) query.Request {
 	request := l.template
 	request.Selectors = [][]*labels.Matcher{matchers}
 	return request
+}
+
+// chargeSamples accounts for samples that were computed from the loaded ones.
+func (l *loader) chargeSamples(count int) error {
+	l.sampleCount.Add(int64(count))
+	return l.memory.Grow(count * sampleBytes)
 }
 
 // loadSeries returns the result of windows for each series.

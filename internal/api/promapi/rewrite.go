@@ -71,6 +71,8 @@ func (s schedule) enterSubquery(subquery *parser.SubqueryExpr) schedule {
 type leaf struct {
 	selector *parser.VectorSelector
 	windows  aggregate.Windows
+	// isDirection makes the mean of each window circular, and selects only directions.
+	isDirection bool
 }
 
 // rewriter finds the selectors of a statement, and plans a load for each.
@@ -143,7 +145,7 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 			return
 		}
 	case *parser.AggregateExpr:
-		if found, ok := r.matchLeaf(node.Expr, times); ok && aggregators[node.Op] != nil {
+		if found, ok := r.matchLeaf(node.Expr, times); ok && aggregators[node.Op] != nil && !found.isDirection {
 			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadAggregation(ctx, node, found) })
 			return
 		}
@@ -173,11 +175,13 @@ func (r *rewriter) matchLeaf(expression parser.Node, times schedule) (found leaf
 	switch node := expression.(type) {
 	case *parser.Call:
 		function, isKnown := windowFunctions[node.Func.Name]
-		if !isKnown {
+		if node.Func.Name == directionFunction {
+			function = aggregate.WindowMean
+		} else if !isKnown {
 			return found, false
 		}
 		found, ok = r.matchLeaf(node.Args[0], times)
-		found.windows.Function = function
+		found.windows.Function, found.isDirection = function, node.Func.Name == directionFunction
 		return found, ok
 	case *parser.VectorSelector:
 		found.selector, windows.Length, windows.Function = node, r.lookback.Milliseconds(), aggregate.WindowLatest
@@ -212,8 +216,17 @@ func (l leaf) attachSeries(series []promql.Series) {
 	l.selector.Series = convertSeries(series, function > aggregate.WindowLatest && function != aggregate.WindowLast && l.windows.Call.Name != "first_over_time")
 }
 
+func (r *rewriter) loadSeries(ctx context.Context, found leaf) ([]promql.Series, error) {
+	return r.loadWindows(ctx, found, func(ctx context.Context, windows aggregate.Windows) ([]promql.Series, error) {
+		if found.isDirection {
+			return r.loader.loadDirections(ctx, found.selector.LabelMatchers, windows)
+		}
+		return r.loader.loadSeries(ctx, found.selector.LabelMatchers, windows)
+	})
+}
+
 func (r *rewriter) loadLeaf(ctx context.Context, found leaf) error {
-	series, err := r.loader.loadSeries(ctx, found.selector.LabelMatchers, found.windows)
+	series, err := r.loadSeries(ctx, found)
 	if err == nil {
 		found.attachSeries(series)
 	}
@@ -236,7 +249,12 @@ func (r *rewriter) loadGroups(ctx context.Context, node *parser.AggregateExpr, f
 	if node.Without {
 		grouping.Labels = append([]string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}, node.Grouping...)
 	}
-	groups, isPrecise, err := r.loader.loadGroups(ctx, found.selector.LabelMatchers, found.windows, aggregators[node.Op], grouping)
+	isPrecise := true
+	groups, err := r.loadWindows(ctx, found, func(ctx context.Context, windows aggregate.Windows) ([]promql.Series, error) {
+		loaded, isReadPrecise, err := r.loader.loadGroups(ctx, found.selector.LabelMatchers, windows, aggregators[node.Op], grouping)
+		isPrecise = isPrecise && isReadPrecise
+		return loaded, err
+	})
 	if err != nil || !isPrecise {
 		return false, err
 	}

@@ -80,6 +80,12 @@ func NewService(config Config) *Service {
 // ReadingsFloor returns the oldest timestamp that may be written. It does not depend on this node's clock.
 func (s *Service) ReadingsFloor() int64 { return s.current.Load().Floors.Readings }
 
+// LoadSettings returns the floors and the declared directions in this node's cluster map.
+func (s *Service) LoadSettings() (store.Floors, store.Directions) {
+	current := s.current.Load()
+	return current.Floors, current.Directions
+}
+
 // Describe returns the settings, with a warning if the floors cannot rise.
 func (s *Service) Describe(ctx context.Context) Status {
 	current := *s.current.Load()
