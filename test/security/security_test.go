@@ -181,6 +181,7 @@ func TestLoopbackClusterWithoutTLS(t *testing.T) {
 			t.Fatal(err)
 		}
 		request.Host, request.Header = "page.example", http.Header{"Origin": {"http://page.example"}, "Sensorlog-Version": {"1"}}
+		request.Header.Set("Sensorlog-Supported-Version", "255")
 		response, err := f.client.Do(request)
 		if err != nil {
 			t.Fatal(err)

@@ -11,7 +11,7 @@ func registerDirectoryRoutes(routes *routeTable, router *directory.Router) {
 	newHandler := func(rebuild bool) http.HandlerFunc {
 		return func(response http.ResponseWriter, _ *http.Request) {
 			summary, err := router.Summarize(rebuild)
-			if errors.Is(err, directory.ErrNoDirectory) || errors.Is(err, directory.ErrUpgradePending) {
+			if errors.Is(err, directory.ErrNoDirectory) {
 				writeError(response, http.StatusConflict, "conflict", err.Error())
 				return
 			}

@@ -31,8 +31,6 @@ type audit struct {
 	nodePasses     auditPasses
 	// No lookup waits for the first passes beyond waitDeadline.
 	waitDeadline time.Time
-	// hasFormat5 means that the audit began in format version 5 or later.
-	hasFormat5 bool
 }
 
 // auditPasses is the state of a repeated pass over the shards or the nodes that have not answered.
@@ -75,16 +73,13 @@ func (s *Server) advanceAudit(leader *leaderState) *audit {
 		return nil
 	}
 	a := leader.audit
-	hasFormat5 := s.config.Format.Allows(topology.Format5)
-	// Before format version 5, a write without a farm may store a deleted turbine without a lookup. auditShard restores its weight.
-	if a == nil || hasFormat5 && !a.hasFormat5 && leader.table.deletedCount > 0 {
+	if a == nil {
 		a = &audit{
 			isAudited: make([]bool, s.config.ShardCount), unauditedNodes: s.router.listLeaderCallers(),
 			waitDeadline: s.config.Environment.Now().Add(auditTimeout),
 		}
 		leader.audit = a
 	}
-	a.hasFormat5 = hasFormat5
 	if slices.Contains(a.isAudited, false) {
 		s.startPassLocked(&a.shardPasses, auditRetryDelay, func() { s.auditShards(leader, a) })
 	}

@@ -32,7 +32,7 @@ func TestLeaderRebuildsATableThatLacksStoredTurbines(t *testing.T) {
 		{"its farm is lost", []sharding.Key{{Turbine: key.Turbine}}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			n := newSingleNode(t, nil)
+			n := newSingleNode(t)
 			stored := newTable(1)
 			for _, assigned := range test.assigned {
 				stored.assignKey(sharding.Demand{Key: assigned, Weight: 1}, &Config{})
@@ -85,7 +85,7 @@ var (
 )
 
 func newPausedReplicas(t *testing.T, lastPausedNode uint32) *pausedReplicas {
-	n := &pausedReplicas{singleNode: newSingleNode(t, nil)}
+	n := &pausedReplicas{singleNode: newSingleNode(t)}
 	n.lastPausedNode.Store(lastPausedNode)
 	n.server.config.Environment, n.server.router.config.Environment = n, n
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Background calls must end within the synctest bubble.

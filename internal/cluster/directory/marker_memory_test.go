@@ -7,7 +7,7 @@ import (
 
 func TestRebuildDropsTheMarkersThatItSupersedes(t *testing.T) {
 	const turbineCount = 100
-	n := newSingleNode(t, nil)
+	n := newSingleNode(t)
 	n.markDropped(turbineCount)
 	for range 5 {
 		if _, err := n.server.router.Summarize(true); err != nil {

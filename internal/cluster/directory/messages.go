@@ -97,7 +97,7 @@ type lookupReply struct {
 	// A missing answer then proves no absence.
 	failure  error
 	prefetch *prefetch // May be nil.
-	// position is that of the leader's table, or 0 from a relay or an earlier release.
+	// position is that of the leader's table, or 0 from a relay.
 	position tablePosition
 }
 

@@ -125,7 +125,7 @@ func (r *Router) scanShard(shard topology.ShardID) *inventory {
 			continue
 		}
 		// A rebuild keeps what a shard has in its epoch; see listShard. But a forced recovery may have lost one that has ended.
-		isKept := (sharding.ShardEpochOf(found.epoch) == 0 || found.isChecked) && r.config.Format.Allows(topology.Format4)
+		isKept := sharding.ShardEpochOf(found.epoch) == 0 || found.isChecked
 		if epoch := r.LoadEpoch(shard); isKept && sharding.DirectoryEpochOf(found.epoch) < sharding.DirectoryEpochOf(epoch) {
 			raise := []replica.Part{{Shard: shard, Command: store.EncodeMarkers(epoch)}}
 			if r.writeParts(raise, r.config.Environment.Now().Add(rebuildAttemptTimeout)) != nil {

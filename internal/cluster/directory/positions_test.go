@@ -34,7 +34,7 @@ func (p *nodePair) Call(node topology.NodeID, request []byte, deadline time.Time
 
 // assignAndRestart caches the route of lostKey on node 2, writes no row, and restarts node 1.
 func assignAndRestart(t *testing.T, isRolledBack bool, pauseDuration time.Duration) *nodePair {
-	p := &nodePair{singleNode: newSingleNode(t, nil)}
+	p := &nodePair{singleNode: newSingleNode(t)}
 	config := p.server.config
 	config.Environment = p
 	secondConfig := config
@@ -46,7 +46,7 @@ func assignAndRestart(t *testing.T, isRolledBack bool, pauseDuration time.Durati
 	time.Sleep(time.Minute) // The markers of the farm are written in the background.
 	synctest.Wait()
 	if isRolledBack {
-		p.stores[topology.MetadataShard] = newSingleNode(t, nil).stores[topology.MetadataShard]
+		p.stores[topology.MetadataShard] = newSingleNode(t).stores[topology.MetadataShard]
 	}
 	p.server = NewServer(NewRouter(config))
 	p.pauseEndTime = time.Now().Add(pauseDuration)

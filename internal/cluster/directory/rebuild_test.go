@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -28,7 +27,7 @@ type singleNode struct {
 	afterApply func(part *replica.Part)
 }
 
-func newSingleNode(t *testing.T, format *topology.ClusterFormat) *singleNode {
+func newSingleNode(t *testing.T) *singleNode {
 	layout := sharding.Layout{ShardCount: 1, ShardKey: "turbine", LocalityKey: "farm"}
 	n := &singleNode{stores: map[topology.ShardID]*store.Store{}}
 	for _, shard := range []topology.ShardID{0, topology.MetadataShard} {
@@ -38,7 +37,7 @@ func newSingleNode(t *testing.T, format *topology.ClusterFormat) *singleNode {
 		}
 		n.stores[shard] = opened
 	}
-	n.server = NewServer(NewRouter(Config{Layout: layout, Environment: n, Node: 1, Format: format, Logger: slog.New(slog.DiscardHandler)}))
+	n.server = NewServer(NewRouter(Config{Layout: layout, Environment: n, Node: 1, Logger: slog.New(slog.DiscardHandler)}))
 	return n
 }
 
@@ -85,22 +84,9 @@ func (n *singleNode) markDropped(count int) {
 	n.applyCommand(0, store.EncodeMarkers(0, marker))
 }
 
-func TestRebuildIsRefusedWhileANodeMayRunVersion2(t *testing.T) {
-	format := new(topology.ClusterFormat)
-	format.Raise(topology.Format2)
-	router := newSingleNode(t, format).server.router
-	if _, err := router.Summarize(true); !errors.Is(err, ErrUpgradePending) {
-		t.Fatalf("error = %v, expected %v", err, ErrUpgradePending)
-	}
-	format.Raise(topology.Format3)
-	if summary, err := router.Summarize(true); err != nil || summary.Epoch != 1 {
-		t.Fatalf("the rebuild returned %+v and %v, expected epoch 1", summary, err)
-	}
-}
-
 func TestLargeTableIsCommittedInSmallEntriesAndUsableOnlyWhole(t *testing.T) {
 	const turbineCount = 50_000
-	n := newSingleNode(t, nil)
+	n := newSingleNode(t)
 	n.markDropped(turbineCount)
 	var usableCounts []int
 	entryCount := 0
@@ -131,7 +117,7 @@ func TestLargeTableIsCommittedInSmallEntriesAndUsableOnlyWhole(t *testing.T) {
 
 // A node may have read the deleted turbine's route from the catalog, so the rebuild must not end in that epoch.
 func TestRebuildStartsAgainAfterAnOverlappingDeletion(t *testing.T) {
-	n := newSingleNode(t, nil)
+	n := newSingleNode(t)
 	n.afterApply = func(part *replica.Part) {
 		if part.Shard == 0 {
 			n.afterApply = nil
@@ -159,7 +145,7 @@ func TestFullDirectoryStillAnswersForADeletedTurbine(t *testing.T) {
 func TestRebuildTakesTheGenerationFromTheLaterRecord(t *testing.T) {
 	const shardGeneration, tableGeneration = 3, 2
 	for tableEpoch, expected := range map[sharding.DirectoryEpoch]sharding.DirectoryEpoch{2: shardGeneration, 4: tableGeneration} {
-		n := newSingleNode(t, nil)
+		n := newSingleNode(t)
 		n.applyCommand(0, store.EncodeMarkers(sharding.JoinEpochs(shardGeneration, 0), encodeRebuildMarker(shardGeneration, nil)))
 		n.markDropped(1)
 		previous := newTable(1)
@@ -176,7 +162,7 @@ func TestRebuildTakesTheGenerationFromTheLaterRecord(t *testing.T) {
 func TestRebuildKeepsTurbinesWithoutRowsWithinHalfOfTheLimit(t *testing.T) {
 	const entryLimit = 10
 	for assignedCount, expectedCount := range map[int]int{3: 3, 9: entryLimit / 2} {
-		n := newSingleNode(t, nil)
+		n := newSingleNode(t)
 		n.server.config.EntryLimit = entryLimit
 		request := &lookupRequest{}
 		for index := range assignedCount {

@@ -37,7 +37,7 @@ const reservationFlag uint32 = 1 << 31
 // distinguishWrites returns demands with noFarm in place of a missing farm.
 func (r *Router) distinguishWrites(demands []sharding.Demand) []sharding.Demand {
 	lacksFarm := func(demand sharding.Demand) bool { return demand.Farm == 0 }
-	if !slices.ContainsFunc(demands, lacksFarm) || !r.ReservesDestinations() {
+	if !slices.ContainsFunc(demands, lacksFarm) {
 		return demands
 	}
 	demands = slices.Clone(demands)
@@ -46,9 +46,6 @@ func (r *Router) distinguishWrites(demands []sharding.Demand) []sharding.Demand 
 	}
 	return demands
 }
-
-// ReservesDestinations reports whether a turbine that the directory refuses has a route in LookUpTurbines, space permitting.
-func (r *Router) ReservesDestinations() bool { return r.config.Format.Allows(topology.Format5) }
 
 // reserveDestination adds a new turbine without a weight, like a deleted one.
 func (t *table) reserveDestination(key sharding.Key, entryLimit, groupSize int) {

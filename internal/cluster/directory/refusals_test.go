@@ -10,7 +10,7 @@ import (
 )
 
 func TestRetainedTurbineKeepsItsDestinationWithoutThePreviousTable(t *testing.T) {
-	n := newSingleNode(t, nil)
+	n := newSingleNode(t)
 	turbines := TurbineRoutes{hashTurbine(0): {}, hashTurbine(1): {}}
 	for range 2 {
 		if err := n.server.router.RetainTurbines(turbines, time.Now().Add(lookupTimeout)); err != nil || n.lastIndex != 1 {
@@ -70,7 +70,7 @@ func TestRebuildFreesTheEntriesOfRefusedNames(t *testing.T) {
 }
 
 func TestWriteWithoutBatchIDTakesNoReservation(t *testing.T) {
-	n := newSingleNode(t, nil)
+	n := newSingleNode(t)
 	n.fillDirectory()
 	router := n.server.router
 	demands := []sharding.Demand{{Key: sharding.Key{Turbine: hashTurbine(7), Farm: 1}, Weight: math.MaxUint32}}

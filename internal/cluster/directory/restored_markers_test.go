@@ -8,7 +8,7 @@ import (
 )
 
 func TestRestoredShardDoesNotInheritTheCheckOfAForcedRecovery(t *testing.T) {
-	n := newSingleNode(t, nil)
+	n := newSingleNode(t)
 	n.server.config.RestoredClusterID = "restored"
 	restored, _, err := store.Open(memfs.New(), "/store", store.NewShared(store.SharedOptions{Layout: n.server.config.Layout, RestoredClusterID: "restored"}))
 	if err != nil {

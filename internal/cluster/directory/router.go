@@ -79,7 +79,7 @@ func (r *Router) ObserveEpoch(shard topology.ShardID, epoch sharding.Epoch) {
 // ResolveRoutes returns the route of each demand, after assigning those that are new. All are of the returned
 // directory epoch. A route has sharding.NoShard if the directory is full. Only unknown keys wait for the directory.
 func (r *Router) ResolveRoutes(demands []sharding.Demand, deadline time.Time) ([]sharding.Route, sharding.DirectoryEpoch, error) {
-	return r.resolveWrites(demands, r.ReservesDestinations(), deadline)
+	return r.resolveWrites(demands, true, deadline)
 }
 
 // ResolveRoutesWithoutReserving is ResolveRoutes for a request without a batch ID, whose refusal no shard records.
@@ -312,17 +312,11 @@ func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
 // ErrNoDirectory is the error of directory operations in a cluster that hashes the shard key.
 var ErrNoDirectory = errors.New("the cluster hashes its shard key, and has no directory")
 
-// ErrUpgradePending refuses a rebuild that a node of 0.3.0 could lead. That release forgets the shards of deleted turbines.
-var ErrUpgradePending = errors.New("the directory is not rebuilt until every node runs 0.4.0 or later; finish the upgrade")
-
 // Summarize describes the directory. With rebuild it first rebuilds it from the shards, which frees the entries of
 // the turbines and farms that have no series.
 func (r *Router) Summarize(rebuild bool) (Summary, error) {
 	if !r.config.HasDirectory() {
 		return Summary{}, ErrNoDirectory
-	}
-	if rebuild && !r.config.Format.Allows(topology.Format3) {
-		return Summary{}, ErrUpgradePending
 	}
 	environment := r.config.Environment
 	request := wire.AppendBool([]byte{callVersion, callSummary}, rebuild)

@@ -32,20 +32,13 @@ func (n *singleNode) storeFarmlessTurbine() {
 func TestFullDirectoryAcceptsAStoredTurbineAfterAnUpgrade(t *testing.T) {
 	for _, isStored := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			format := new(topology.ClusterFormat)
-			format.Raise(topology.Format4)
-			n := newSingleNode(t, format)
+			n := newSingleNode(t)
 			defer time.Sleep(time.Minute) // Background calls must end within the synctest bubble.
 			n.fillDirectory()
-			router := n.server.router
-			if _, _, err := router.LookUpTurbines([]sharding.NameHash{farmlessDemand.Turbine}, time.Now().Add(lookupTimeout)); err != nil {
-				t.Fatal(err)
-			}
 			if isStored {
 				n.storeFarmlessTurbine()
 			}
-			format.Raise(topology.Format5)
-			routes, _, err := router.ResolveRoutes([]sharding.Demand{farmlessDemand}, time.Now().Add(lookupTimeout))
+			routes, _, err := n.server.router.ResolveRoutes([]sharding.Demand{farmlessDemand}, time.Now().Add(lookupTimeout))
 			if err != nil || (routes[0].Shard == 0) != isStored {
 				t.Errorf("isStored = %t: ResolveRoutes returned %+v and %v, expected a route only for a stored turbine", isStored, routes, err)
 			}
@@ -79,7 +72,7 @@ func TestIncompleteAuditGivesNoWriteRouteToARefusedTurbine(t *testing.T) {
 
 func TestScanGivesNoWriteRouteToARefusedTurbine(t *testing.T) {
 	for _, isStored := range []bool{true, false} {
-		n := newSingleNode(t, nil)
+		n := newSingleNode(t)
 		router := n.server.router
 		if err := router.RetainTurbines(TurbineRoutes{farmlessDemand.Turbine: {}}, time.Now().Add(lookupTimeout)); err != nil {
 			t.Fatal(err)

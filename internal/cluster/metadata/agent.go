@@ -319,6 +319,12 @@ func (a *Agent) install(next *Map) {
 		close(a.removed)
 		return
 	}
+	a.replaceMapLocked(next.withFormat(current.FormatVersion)) // The log's map may lack the raise of raiseUnsupportedFormat.
+}
+
+// replaceMapLocked publishes next, and saves it in the background.
+func (a *Agent) replaceMapLocked(next *Map) {
+	current := a.Map()
 	// The files are only a cache: a node that restarts with an older map fetches the newer one.
 	encoded := identity{a.NodeID(), next}.encode()
 	a.saver.save(mapFileName, encoded)

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
-	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // An earlier release must find no copy that it can read.
@@ -13,7 +12,7 @@ func TestRaisedFormatIsSavedOnAFullDisk(t *testing.T) {
 	machine := machines[0]
 	machine.open()
 	first := newMap("cluster", []Node{machine.config.Self}, 1, "turbine")
-	first.FormatVersion = topology.Format2
+	first.FormatVersion = topology.MinimumFormat
 	first.encode()
 	if err := machine.agent.adoptLocked(first); err != nil {
 		t.Fatal(err)
@@ -23,14 +22,5 @@ func TestRaisedFormatIsSavedOnAFullDisk(t *testing.T) {
 	if err := machine.agent.saver.flush(t.Context()); err == nil {
 		t.Fatal("the map was saved on a full disk")
 	}
-	for _, name := range []string{identityFileName, mapFileName} {
-		encoded, _ := vfs.ReadFile(machine.disk, "/data/"+name)
-		stored, err := decodeIdentity(encoded)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if actual := stored.clusterMap.FormatVersion; actual != topology.NewestFormat {
-			t.Errorf("%s has format version %d, expected %d", name, actual, topology.NewestFormat)
-		}
-	}
+	machine.requireStoredFormat(topology.NewestFormat)
 }

@@ -9,17 +9,16 @@ import (
 )
 
 func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
-	upgraded := &nodeReport{SupportedFormat: topology.Format2}
-	old := &nodeReport{SupportedFormat: topology.Format1}
+	upgraded := &nodeReport{SupportedFormat: topology.Format6}
+	old := &nodeReport{SupportedFormat: topology.Format5}
 	for name, test := range map[string]struct {
 		initial, expected topology.FormatVersion
 		secondReport      *nodeReport
 	}{
-		"all upgraded":     {topology.Format1, topology.Format2, upgraded},
-		"one old":          {topology.Format1, topology.Format1, old},
-		"one unreachable":  {topology.Format1, topology.Format1, nil},
-		"one downgraded":   {topology.Format2, topology.Format2, old},
-		"a future release": {topology.Format1, topology.Format2, &nodeReport{SupportedFormat: topology.NewestFormat + 1}},
+		"all upgraded":     {topology.Format5, topology.Format6, upgraded},
+		"one old":          {topology.Format5, topology.Format5, old},
+		"one unreachable":  {topology.Format5, topology.Format5, nil},
+		"a future release": {topology.Format5, topology.Format6, &nodeReport{SupportedFormat: topology.NewestFormat + 1}},
 	} {
 		next := newMap("cluster", []Node{{Name: "a"}, {Name: "b"}}, 1, "turbine")
 		next.FormatVersion = test.initial
@@ -33,7 +32,7 @@ func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
 // The older copy of the identity must not let a node open data that it cannot read.
 func TestDirectoryOfNewerFormatIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	for name, version := range map[string]topology.FormatVersion{identityFileName: topology.Format1, mapFileName: topology.NewestFormat + 1} {
+	for name, version := range map[string]topology.FormatVersion{identityFileName: topology.Format5, mapFileName: topology.NewestFormat + 1} {
 		clusterMap := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
 		clusterMap.FormatVersion = version
 		clusterMap.encode()

@@ -170,6 +170,8 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 		shardCount = cmp.Or(shardCount, answer.ShardCount)
 		shardKey = cmp.Or(shardKey, answer.ShardKey)
 		switch {
+		case answer.SupportedFormat < topology.MinimumFormat:
+			return nil, fmt.Errorf("founding node %q runs a release before 0.5.0; install this release on it", name)
 		case answer.SeedsHash != seedsHash:
 			return nil, fmt.Errorf("founding nodes %q and %q have different --seeds", a.config.Self.Name, name)
 		case answer.Backup != a.config.Origin.Backup:
@@ -240,7 +242,7 @@ func (a *Agent) joinThrough(ctx context.Context, address string) (helloReply, er
 	}
 	clusterMap, err := decodeMap(reply.Map)
 	if err == nil {
-		err = a.checkSettings(clusterMap)
+		err = cmp.Or(checkSeedFormat(clusterMap, reply), a.checkSettings(clusterMap))
 	}
 	if err == nil && clusterMap.FindNode(a.config.Self.Name) == nil {
 		var encoded []byte

@@ -46,7 +46,7 @@ func TestOnlyTheDiskThatCreatedTheClusterMayFoundGroups(t *testing.T) {
 func TestEmptiedSeedFoundsNoGroupOfAnUnchangedFirstMap(t *testing.T) {
 	machines := newTestMachines(t, 3)
 	first := newMap("cluster", []Node{machines[0].config.Self, machines[1].config.Self, machines[2].config.Self}, 1, "turbine")
-	first.FormatVersion = topology.Format1
+	first.FormatVersion = 1
 	first.encode()
 	if err := (identity{3, first}).write(machines[2].disk, "/data", identityFileName); err != nil {
 		t.Fatal(err)

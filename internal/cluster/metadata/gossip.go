@@ -214,6 +214,9 @@ func (a *Agent) exchangeHellos(ctx context.Context, addresses []string) {
 // node, or of a node that is running elsewhere. It does not wait for peers that are down.
 func (a *Agent) checkStoredIdentity(ctx context.Context) error {
 	a.fetchMapAnonymously(ctx) // The stored map may lack this node's replacement or removal.
+	if err := a.raiseUnsupportedFormat(ctx); err != nil {
+		return err
+	}
 	err := a.checkNameIsFree(ctx, a.Map())
 	if err != nil {
 		return err

@@ -151,7 +151,7 @@ func TestEveryReachableNodeRemembersTheEpochOfTheMetadataGroup(t *testing.T) {
 func TestFormatWaitsUntilARemovedNodeHasHadItsMap(t *testing.T) {
 	model := newPlanModel(t, newTestMap(3, 1, 1, 1))
 	next := model.clusterMap
-	next.FormatVersion = topology.Format2
+	next.FormatVersion = topology.MinimumFormat
 	next.addNode(Node{Name: "n4"})
 	next.Node(4).State = NodeLeaving
 	observed := model.buildObservation()
@@ -163,7 +163,7 @@ func TestFormatWaitsUntilARemovedNodeHasHadItsMap(t *testing.T) {
 	for _, step := range []struct {
 		elapsed  time.Duration
 		expected topology.FormatVersion
-	}{{0, topology.Format2}, {time.Second, topology.Format2}, {time.Minute, topology.NewestFormat}} {
+	}{{0, topology.MinimumFormat}, {time.Second, topology.MinimumFormat}, {time.Minute, topology.NewestFormat}} {
 		c.updateNodesAndFormat(next, observed, now.Add(step.elapsed))
 		if next.Node(4) != nil || next.FormatVersion != step.expected {
 			t.Fatalf("%v after the removal: node %v, format version %d, expected none and %d", step.elapsed, next.Node(4), next.FormatVersion, step.expected)

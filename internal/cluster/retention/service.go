@@ -106,9 +106,6 @@ type Change struct {
 
 // Update applies change. Unless isConfirmed, it only describes a change that raises a floor.
 func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (Status, error) {
-	if change.Directions != nil && !s.config.Format.Allows(topology.Format2) {
-		return Status{}, &metadata.RefusalError{Message: "directions can be declared once every node has been upgraded"}
-	}
 	var next settings
 	var now time.Time
 	err := s.updateSettings(ctx, func(previous settings) (settings, error) {

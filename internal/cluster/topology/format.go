@@ -8,19 +8,16 @@ type FormatVersion uint8
 
 // The format versions.
 const (
-	Format1 FormatVersion = 1
-	Format2 FormatVersion = 2
-	Format3 FormatVersion = 3
-	Format4 FormatVersion = 4
 	Format5 FormatVersion = 5
-	// MinimumFormat is the least version that this program writes, also while the cluster map of an older release has a lower one.
+	Format6 FormatVersion = 6
+	// MinimumFormat is the least version that this program writes, and that a peer must support.
 	MinimumFormat = Format5
 	// NewestFormat is the greatest version that this program supports.
-	NewestFormat = Format5
+	NewestFormat = Format6
 )
 
 // ClusterFormat is one node's copy of the cluster's format version, which only increases. It is safe for
-// concurrent use. The zero value is at Format1, and a nil pointer at NewestFormat.
+// concurrent use. The zero value is at MinimumFormat, and a nil pointer at NewestFormat.
 type ClusterFormat struct{ version atomic.Uint32 }
 
 // Version returns the current version.
@@ -28,7 +25,7 @@ func (f *ClusterFormat) Version() FormatVersion {
 	if f == nil {
 		return NewestFormat
 	}
-	return max(Format1, FormatVersion(f.version.Load()))
+	return max(MinimumFormat, FormatVersion(f.version.Load()))
 }
 
 // Allows reports whether every node of the cluster can read the formats of version.

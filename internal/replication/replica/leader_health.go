@@ -125,7 +125,7 @@ func (h *leaderHealth) recordLaggingPeers() {
 // a full network link can favor one connection, and the follower itself cannot see what is queued for it.
 func (h *leaderHealth) recordLaggingPeer(follower consensus.FollowerStatus) {
 	node := follower.ID.Node()
-	if h.lagTicks[node] != h.now && follower.State != "unreachable" && h.options.Format.Allows(topology.Format2) {
+	if h.lagTicks[node] != h.now && follower.State != "unreachable" {
 		h.outbox.AddLagNotice(node)
 	}
 	h.lagTicks[node] = h.now

@@ -44,9 +44,6 @@ func (h *Host) Vouch(shard topology.ShardID) error {
 
 // BeginShutdown lets each replica that has a dead peer leave a token with the other one. Such a replica stops working.
 func (h *Host) BeginShutdown() Condition {
-	if !h.options.Format.Allows(topology.Format2) {
-		return func() (bool, error) { return true, nil }
-	}
 	groups := slices.Clone(h.sortedGroups)
 	for _, g := range groups {
 		g.core.BeginShutdown()
@@ -86,7 +83,7 @@ func (h *Host) FindRouteEpochs() Epochs { return h.router.FindNewestEpochs() }
 // RepairFromRecoveringPeers lets a damaged replica also fetch segments from members whose poll has not ended. The Condition holds once it is intact.
 func (h *Host) RepairFromRecoveringPeers(shard topology.ShardID) (condition Condition, err error) {
 	err = h.withGroup(shard, func(g *group) error {
-		g.transfer.repairsFromPollingPeers = h.options.Format.Allows(topology.Format4)
+		g.transfer.repairsFromPollingPeers = true
 		condition = func() (bool, error) { return g.isDropped || !g.store.NeedsRepair(), nil }
 		return nil
 	})

@@ -57,7 +57,7 @@ func (h *Host) ReadState(shard topology.ShardID) consensus.ReadState {
 func (h *Host) StartPeerRead(read *Read) (isStarted bool) { return h.peerReads.start(read) }
 
 func (r *peerReader) start(read *Read) bool {
-	if len(read.Shards) == 0 || !r.options.Format.Allows(topology.Format3) || r.isExcluded(r.options.Node) {
+	if len(read.Shards) == 0 || r.isExcluded(r.options.Node) {
 		return false
 	}
 	nodes := r.choosePeers(read.Shards)

@@ -131,13 +131,8 @@ func TestInterruptEndsPeerReads(t *testing.T) {
 	m.requireReadResult(read, errUnconfirmed)
 }
 
-func TestPeerReadNeedsALocalReplicaAndFormat3(t *testing.T) {
-	m := newHostMesh(t)
-	m.nodes[followerNode].options.Format = new(topology.ClusterFormat)
-	m.nodes[followerNode].options.Format.Raise(topology.Format2)
-	for _, node := range []topology.NodeID{originNode, followerNode} {
-		if m.startPeerRead(node) != nil {
-			t.Errorf("node %d started the read, expected a refusal", node)
-		}
+func TestPeerReadNeedsALocalReplica(t *testing.T) {
+	if newHostMesh(t).startPeerRead(originNode) != nil {
+		t.Errorf("node %d started the read, expected a refusal", originNode)
 	}
 }

@@ -122,7 +122,7 @@ func (h *proposalHandler) handleCommand(g *group, p *proposal) {
 		h.handleBatch(g, p)
 	case len(p.data) == RequestIDBytes:
 		h.answer(g, p, Invalid, []byte("the command is empty"))
-	case store.IsDeletion(p.data[RequestIDBytes:]) && h.options.Format.Allows(topology.Format2):
+	case store.IsDeletion(p.data[RequestIDBytes:]):
 		h.deletions.queueDeletion(g, p)
 	default:
 		h.appendCommand(g, p, row.BatchHeader{})
@@ -176,7 +176,7 @@ func (h *proposalHandler) answerDuplicate(g *group, p *proposal, index topology.
 // answerAppliedBatch confirms p, whose batch ID has been applied. recordedOmissions lists those of p that the store has too.
 func (h *proposalHandler) answerAppliedBatch(g *group, p *proposal, recordedOmissions []int) {
 	header, _, _ := row.ParseBatch(p.data[RequestIDBytes:]) // handleBatch has checked it.
-	if len(recordedOmissions) == p.countOmissions() || !h.options.Format.Allows(topology.Format5) {
+	if len(recordedOmissions) == p.countOmissions() {
 		h.answerDuplicate(g, p, 0)
 		return
 	}
@@ -266,7 +266,7 @@ func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHea
 			return
 		}
 	}
-	if header.IsLookup {
+	if header.IsLookup { // Only a peer of 0.5.0 sends one.
 		h.answer(g, p, Absent, nil)
 		return
 	}

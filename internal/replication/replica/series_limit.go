@@ -6,7 +6,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
-	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
@@ -38,7 +37,7 @@ func (s *seriesMemory) tick() {
 		return
 	}
 	usedBytes, limitBytes := s.options.Shared.CatalogMemory()
-	if usedBytes < limitBytes/2 || s.options.Shared.IsFreeingCatalogs() || !s.options.Format.Allows(topology.Format2) {
+	if usedBytes < limitBytes/2 || s.options.Shared.IsFreeingCatalogs() {
 		return
 	}
 	reported := []topology.NodeID{0, s.options.Node}
@@ -109,24 +108,11 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
 	case len(refusedRows) == 0:
 		s.answer(g, p, frame.NotReady, []byte("new series are waiting for memory, or for earlier ones to commit"))
 		return false
-	case s.mayTrimWithoutRecord(p, len(refusedRows)):
-		s.answer(g, p, Rejected, []byte("the series limit is reached; until the cluster's upgrade is complete, a batch with an ID is not stored without its refused lines"))
 	default:
 		s.answer(g, p, SeriesLimit, frame.EncodeOrdinals(refusedRows))
 	}
 	g.seriesRefusalExpiry = s.now + seriesRefusalTicks
 	return false
-}
-
-// mayTrimWithoutRecord reports whether the sender of p may be a release that would send the other rows under the same batch ID, and not record
-// the refused ones. A retry would then succeed without them. 0.2.0 does that for all batches, and 0.3.0 for those of the Go client.
-func (s *seriesMemory) mayTrimWithoutRecord(p *proposal, refusedCount int) bool {
-	header, rows, _ := row.ParseBatch(p.data[RequestIDBytes:]) // handleBatch has checked it.
-	if !header.HasID || s.options.Format.Allows(topology.Format3) || s.options.Format.Allows(topology.Format2) && !header.Untrusted {
-		return false
-	}
-	summary, _ := row.Validate(rows)
-	return refusedCount < summary.RowCount
 }
 
 // isNearSeriesLimit reports whether g has lately refused a new series, or soon will.

@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // encodeMixedBatch returns a row of the series that newHostMesh defines, and one of a new series.
@@ -37,50 +34,6 @@ func TestDeletionOnAnotherShardDelaysNoRefusal(t *testing.T) {
 	if part.Outcome != SeriesLimit || !slices.Equal(part.RefusedRows, []int{1}) {
 		t.Fatalf("outcome is %d for the rows %v, expected %d for [1]", part.Outcome, part.RefusedRows, SeriesLimit)
 	}
-}
-
-// On SeriesLimit, a node of an earlier release sends the other rows under the same ID, and records no omission.
-func TestEarlierReleaseIsNotToldToTrimABatchWithID(t *testing.T) {
-	for _, test := range []struct {
-		version  topology.FormatVersion
-		header   row.BatchHeader
-		expected Outcome
-	}{
-		{1, row.BatchHeader{}, SeriesLimit},
-		{1, row.BatchHeader{HasID: true}, Rejected},
-		{topology.Format2, row.BatchHeader{HasID: true}, SeriesLimit},
-		{topology.Format2, row.BatchHeader{HasID: true, Untrusted: true}, Rejected},
-		{topology.Format3, row.BatchHeader{HasID: true, Untrusted: true}, SeriesLimit},
-	} {
-		m := newHostMesh(t)
-		options := &m.nodes[leaderNode].options
-		options.SeriesLimitPerShard = 1
-		options.Format = new(topology.ClusterFormat)
-		options.Format.Raise(test.version)
-		part := m.startCommand(originNode, encodeMixedBatch(test.header))
-		m.runTicks(ElectionTicks)
-		if part.Outcome != test.expected {
-			t.Errorf("format %d, header %+v: outcome is %d, expected %d", test.version, test.header, part.Outcome, test.expected)
-		}
-	}
-}
-
-// If the leader ran the earlier release too, the log has the trimmed batch and nothing else.
-func TestKnownIssueRetryOfBatchThatAnEarlierReleaseTrimmed(t *testing.T) {
-	m := newHostMesh(t)
-	whole := encodeMixedBatch(row.BatchHeader{HasID: true, Key: row.BatchKey{ID: 1, Content: 1}})
-	trimmed := m.startCommand(originNode, whole[:len(encodeNamedBatch("power"))])
-	m.runTicks(HeartbeatTicks)
-	if trimmed.Outcome != Committed {
-		t.Fatalf("the trimmed batch has outcome %d: %s", trimmed.Outcome, trimmed.Reason)
-	}
-	retry := m.startCommand(originNode, whole)
-	m.runTicks(HeartbeatTicks)
-	var result error
-	if retry.Outcome == Committed && m.nodes[leaderNode].groups.find(remoteShard).store.Catalog().SeriesCount() == 1 {
-		result = errors.New("the retry succeeded, and its second row is neither stored nor reported")
-	}
-	knownissue.ExpectFailure(t, result)
 }
 
 func TestUnappliedEntriesCountAgainstTheSeriesLimit(t *testing.T) {

@@ -3,7 +3,6 @@ package replica
 import (
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
@@ -24,11 +23,6 @@ func (pair *hostPair) writePart(part Part) *Part {
 
 func TestLeaderAppendsOnlyIDsThatNameTheSendersSeries(t *testing.T) {
 	pair := newHostPair(t)
-	for _, host := range pair.hosts[1:] {
-		if !host.options.Format.Allows(topology.Format4) {
-			t.Fatal("the hosts do not send checksums")
-		}
-	}
 	defined := makeNamedRow("t1", "power", "speed")
 	resolution := pair.writePart(Part{Command: append(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), defined...)}).Resolution
 	source, _, _, err := row.NextResolution(resolution, nil)

@@ -106,7 +106,7 @@ func (transport *Transport) postRequest(ctx context.Context, address string, nod
 	}
 	request.Header = transport.buildHeader(*transport.identity.Load(), node)
 	if node == 0 { // Open paths are the same in every format, and must reach old disks that run an earlier release.
-		request.Header.Set(versionHeader, formatVersion(topology.Format1))
+		request.Header.Set(versionHeader, formatVersion(1))
 	}
 	request.Header.Set(checksumHeader, formatChecksum(body))
 	response, err := transport.client.Do(request)

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 func TestOnlyRepetitiveFramesAreCompressed(t *testing.T) {
@@ -50,21 +48,17 @@ func TestOnlyRepetitiveFramesAreCompressed(t *testing.T) {
 	}
 }
 
-// TestCompressionFollowsTheClusterFormat sends more than the queue of a connection that is still being dialed holds uncompressed.
-func TestCompressionFollowsTheClusterFormat(t *testing.T) {
-	for version, expected := range map[topology.FormatVersion]bool{topology.Format2: false, topology.Format3: true} {
-		first, second := startPair(t, Config{MaxQueueBytes: 1 << 20})
-		first.RaiseFormat(version)
-		second.RaiseFormat(version)
-		remote := first.findPeer(2)
-		remote.mutex.Lock()
-		remote.sender = newConnection(remote, *first.identity.Load())
-		remote.mutex.Unlock()
-		first.Send(2, buildFrame(0, 1<<20))
-		if actual := first.Send(2, buildFrame(1, 1<<20)); actual != expected {
-			t.Errorf("format %d: the second frame fits = %v, expected %v", version, actual, expected)
-		}
-		second.Send(1, buildFrame(0, 1<<20))
-		requireAllDelivered(t, first, 1)
+// The two frames exceed the queue of a connection that is still being dialed, unless they are compressed.
+func TestFramesAreCompressedBeforeTheyAreQueued(t *testing.T) {
+	first, second := startPair(t, Config{MaxQueueBytes: 1 << 20})
+	remote := first.findPeer(2)
+	remote.mutex.Lock()
+	remote.sender = newConnection(remote, *first.identity.Load())
+	remote.mutex.Unlock()
+	first.Send(2, buildFrame(0, 1<<20))
+	if !first.Send(2, buildFrame(1, 1<<20)) {
+		t.Error("the second frame does not fit in the queue")
 	}
+	second.Send(1, buildFrame(0, 1<<20))
+	requireAllDelivered(t, first, 1)
 }

@@ -48,7 +48,7 @@ func parseVersion(text string) topology.FormatVersion {
 
 // parseSupportedFormat returns the newest format version that the sender of header supports.
 func parseSupportedFormat(header http.Header) topology.FormatVersion {
-	return max(topology.Format1, parseVersion(header.Get(supportedHeader)))
+	return max(1, parseVersion(header.Get(supportedHeader))) // Release 0.2.0 sends no such header.
 }
 
 // Format returns the cluster's format version as this node knows it.
@@ -73,12 +73,13 @@ func (link *connection) checkFormatLocked() {
 
 func (transport *Transport) checkSupportedFormat(supported topology.FormatVersion) error {
 	if required := transport.format.Version(); supported < required {
-		return fmt.Errorf("the cluster has format version %d, and the connecting node's release supports only up to %d; install a newer release on it", required, supported)
+		return fmt.Errorf("the cluster has format version %d, and the connecting node's release supports only up to %d; "+
+			"stop that node, and start the cluster's release on its data directory", required, supported)
 	}
 	return nil
 }
 
-// Caller is the origin of a connection or call. Release 0.2.0 states only its Node.
+// Caller is the origin of a connection or call.
 type Caller struct {
 	Node topology.NodeID
 	// Address is the advertised one. MapID identifies the caller's cluster map.

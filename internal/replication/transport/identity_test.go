@@ -86,6 +86,7 @@ func TestWrongVersionOrChecksumIsRefused(t *testing.T) {
 	for version, expected := range map[string]string{"": "format version", "200": "format version", "1": "checksum", "2": "checksum"} {
 		request, recorder := httptest.NewRequest(http.MethodPost, "/open", strings.NewReader("body")), httptest.NewRecorder()
 		request.Header.Set(versionHeader, version)
+		request.Header.Set(supportedHeader, formatVersion(topology.MinimumFormat))
 		request.Header.Set(checksumHeader, formatChecksum([]byte("Body")))
 		node.routes.ServeHTTP(recorder, request)
 		if recorder.Code < 400 || !strings.Contains(recorder.Body.String(), expected) {
@@ -99,7 +100,7 @@ func TestNodeWithoutSupportForClusterFormatIsRefused(t *testing.T) {
 	second.HandleOpen("/open", callerHandler)
 	first.Send(2, buildFrame(1, 0))
 	waitUntil(t, "the frame arrives", func() bool { return len(second.copyNumbers()) == 1 })
-	second.RaiseFormat(topology.Format2)
+	second.RaiseFormat(topology.NewestFormat)
 	if _, err := readReply(first.CallAddress(t.Context(), second.Address(), "/open", nil)); err != nil || second.countConnections() != 1 {
 		t.Fatalf("error = %v with %d connections, expected that a node which has yet to learn of the raise is served", err, second.countConnections())
 	}

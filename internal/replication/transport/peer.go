@@ -67,10 +67,7 @@ func (remote *peer) setAddress(address string) {
 }
 
 func (remote *peer) sendFrame(frame []byte) bool {
-	var compressed *[]byte
-	if remote.transport.format.Allows(topology.Format3) {
-		compressed = remote.compressor.compressFrame(frame)
-	}
+	compressed := remote.compressor.compressFrame(frame)
 	if compressed == nil {
 		return remote.sendPayload(frame, 0)
 	}

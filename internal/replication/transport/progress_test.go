@@ -22,6 +22,7 @@ func (r *progressRecorder) HandleProgress(peer topology.NodeID) {
 func TestLargeFrameIsReportedWhileItArrives(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, config Config) {
 		first, second := startPair(t, config)
+		disableCompression(first, second)
 		recorder := &progressRecorder{testNode: second}
 		second.SetReceiver(recorder)
 		first.Send(2, buildFrame(1, 1<<20))

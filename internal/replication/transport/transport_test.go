@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -74,6 +75,12 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, config Config)) 
 	t.Run("tls", func(t *testing.T) { test(t, Config{TLS: buildTLSConfig(t)}) })
 }
 
+// disableCompression makes the results of buildFrame keep their size between the nodes of startPair.
+func disableCompression(first, second *testNode) {
+	first.findPeer(2).compressor.skipCount.Store(math.MaxInt32)
+	second.findPeer(1).compressor.skipCount.Store(math.MaxInt32)
+}
+
 // buildFrame returns number followed by fillBytes copies of its low byte.
 func buildFrame(number uint64, fillBytes int) []byte {
 	return append(binary.LittleEndian.AppendUint64(nil, number), bytes.Repeat([]byte{byte(number)}, fillBytes)...)
@@ -133,6 +140,7 @@ func TestFramesArriveInOrderAfterSimultaneousDials(t *testing.T) {
 		// The queue must hold every frame, since the senders may finish before the first dial does.
 		config.MaxQueueBytes = frameCount * (frameHeaderBytes + 8 + 1<<maxFillBits)
 		first, second := startPair(t, config)
+		disableCompression(first, second)
 		var senders sync.WaitGroup
 		for _, sender := range []*testNode{first, second} {
 			senders.Go(func() {
@@ -178,6 +186,7 @@ func TestBlockedReceiverBoundsQueue(t *testing.T) {
 		const frameBytes = 64 << 10
 		config.MaxQueueBytes = 1 << 20
 		first, second := startPair(t, config)
+		disableCompression(first, second)
 		first.Send(2, buildFrame(0, 0))
 		requireAllDelivered(t, second, 1)
 		second.pause.Lock()
@@ -212,6 +221,7 @@ func TestBlockedReceiverBoundsQueue(t *testing.T) {
 func TestResetsNeverReorderFrames(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, config Config) {
 		first, second := startPair(t, config)
+		disableCompression(first, second)
 		random := rand.New(rand.NewPCG(1, 0))
 		for round := range uint64(30) {
 			base := round * 1e6

@@ -91,7 +91,7 @@ func (d Directions) parseSelectors() ([][]*labels.Matcher, error) {
 	return selectorParser.ParseMetricSelectors(append(d.ListSelectors(), DefaultDirections))
 }
 
-// EncodeDirections returns the command that replaces the declaration. It needs topology.Format2.
+// EncodeDirections returns the command that replaces the declaration.
 func EncodeDirections(directions Directions) []byte {
 	return append([]byte{commandDirections, commandVersion}, directions...)
 }

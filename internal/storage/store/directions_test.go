@@ -55,7 +55,7 @@ func TestExpiredDirectionsOutlastTheirDeclaration(t *testing.T) {
 		}
 	}
 	expireAsDirection := func(t *testing.T) *scriptedStore {
-		store := newDailyStore(t, 4, nil)
+		store := newDailyStore(t, 4)
 		store.declareDirections("power")
 		floors := Floors{Readings: 2 * segment.Day, Rollups: math.MinInt64}
 		store.apply(testEntry{command: EncodeRetention(floors.Readings, floors.Rollups), floors: &floors})

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -180,7 +179,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		return tombstone.Times.Max < header.Floors.Rollups && len(tombstone.Dropped) == 0
 	})
 	for _, tombstone := range tombstones { // A list of every series would slow each start.
-		tombstone.HasRanges = tombstone.HasRanges || s.shared.options.Format.Allows(topology.Format2)
+		tombstone.HasRanges = true
 	}
 	stored, err := s.createSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
 		result, err := job.write(ctx, file, header, tombstones)

@@ -23,7 +23,7 @@ func TestDeletedSegmentIsNoticedDespiteItsOpenDescriptor(t *testing.T) {
 			requireNoError(t, s.Scrub(1))
 		},
 	} {
-		store := newDailyStore(t, 3, nil)
+		store := newDailyStore(t, 3)
 		countReadings(t, store.Store) // It opens every segment.
 		deleted := store.version.segments[len(store.version.segments)-1]
 		requireNoError(t, store.fileSystem.Remove(deleted.Path()))

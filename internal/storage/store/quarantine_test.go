@@ -47,7 +47,7 @@ func (s *scriptedStore) attemptDownloads(descriptor Descriptor) {
 
 func TestQuarantineKeepsSegmentsThatNoPeerHas(t *testing.T) {
 	t.Parallel()
-	sender, damaged := newDailyStore(t, 1, nil), newDailyStore(t, 10, nil)
+	sender, damaged := newDailyStore(t, 1), newDailyStore(t, 10)
 	segments := damaged.version.segments
 	damaged.reopenWithDamagedManifest()
 	pinned := sender.PinSegment(1)
@@ -60,7 +60,7 @@ func TestQuarantineKeepsSegmentsThatNoPeerHas(t *testing.T) {
 
 func TestQuarantineKeepsFinalRollupsThatNoPeerHas(t *testing.T) {
 	t.Parallel()
-	sender, damaged := newDailyStore(t, 4, nil), newDailyStore(t, 4, nil)
+	sender, damaged := newDailyStore(t, 4), newDailyStore(t, 4)
 	sender.expireReadings(1)
 	damaged.expireReadings(3)
 	final := damaged.version.rollups.findFinal(2 * segment.Day)
@@ -73,7 +73,7 @@ func TestQuarantineKeepsFinalRollupsThatNoPeerHas(t *testing.T) {
 
 func TestQuarantineKeepsFilesThatAForcedRecoveryGaveUp(t *testing.T) {
 	t.Parallel()
-	sender, damaged := newDailyStore(t, 4, nil), newDailyStore(t, 4, nil)
+	sender, damaged := newDailyStore(t, 4), newDailyStore(t, 4)
 	sender.expireReadings(3)
 	damaged.expireReadings(3)
 	files := damaged.version.files[:len(damaged.version.segments)]
@@ -91,7 +91,7 @@ func TestQuarantineKeepsFilesThatAForcedRecoveryGaveUp(t *testing.T) {
 
 func TestRepairOnASmallDiskReplacesQuarantinedFinalRollups(t *testing.T) {
 	t.Parallel()
-	sender, damaged := newDailyStore(t, 4, nil), newDailyStore(t, 4, nil)
+	sender, damaged := newDailyStore(t, 4), newDailyStore(t, 4)
 	sender.expireReadings(4)
 	damaged.expireReadings(4)
 	sizeBytes := damaged.version.rollups.findFinal(0).Size
@@ -105,7 +105,7 @@ func TestRepairOnASmallDiskReplacesQuarantinedFinalRollups(t *testing.T) {
 
 func TestRepairOnASmallDiskReplacesASegmentWithoutAFooter(t *testing.T) {
 	t.Parallel()
-	sender, damaged := newDailyStore(t, 4, nil), newDailyStore(t, 4, nil)
+	sender, damaged := newDailyStore(t, 4), newDailyStore(t, 4)
 	truncated := damaged.version.segments[0]
 	content, err := vfs.ReadFile(damaged.fileSystem, truncated.Path())
 	requireNoError(t, errors.Join(err, vfs.WriteFileAtomically(damaged.fileSystem, truncated.Path(), content[:len(content)-100])))
@@ -127,7 +127,7 @@ func TestRepairOnASmallDiskReplacesASegmentWithoutAFooter(t *testing.T) {
 // No single file of the peer shows that the quarantined one is not the last copy.
 func TestKnownIssueLargeQuarantinedSegmentBlocksARepair(t *testing.T) {
 	t.Parallel()
-	sender, damaged := newDailyStore(t, 4, nil), newScriptedStore(t, SharedOptions{})
+	sender, damaged := newDailyStore(t, 4), newScriptedStore(t, SharedOptions{})
 	random := rand.New(rand.NewPCG(1, 1))
 	for day := range int64(4) {
 		damaged.write(row.BatchHeader{}, makeNoise(random, powerSeries, selectDays(day, 1), 50e9)...)

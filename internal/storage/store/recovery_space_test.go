@@ -55,7 +55,7 @@ func TestRemovalsFreeSpaceBehindAMergeThatDoesNotFit(t *testing.T) {
 func TestQuarantineYieldsItsSpaceOnlyToARepairThatNeedsIt(t *testing.T) {
 	t.Parallel()
 	for _, hasSpace := range []bool{false, true} {
-		sender, damaged := newDailyStore(t, 10, nil), newDailyStore(t, 10, nil)
+		sender, damaged := newDailyStore(t, 10), newDailyStore(t, 10)
 		fileSystem := damaged.fileSystem
 		if !hasSpace {
 			fileSystem.SetCapacity(fileSystem.UsedBytes() + damaged.Stats().SegmentBytes/2)
@@ -75,7 +75,7 @@ func TestQuarantineYieldsItsSpaceOnlyToARepairThatNeedsIt(t *testing.T) {
 
 func TestRemovedDirectoryIsCreatedAgain(t *testing.T) {
 	t.Parallel()
-	sender, damaged := newDailyStore(t, 3, nil), newDailyStore(t, 3, nil)
+	sender, damaged := newDailyStore(t, 3), newDailyStore(t, 3)
 	requireNoError(t, damaged.fileSystem.RemoveAll(testDirectory))
 	for range 3 {
 		_ = damaged.Scrub(math.MaxInt64) // It cannot rewrite the manifests yet.

@@ -14,7 +14,7 @@ import (
 
 func TestRollupFilesAreDurableBeforeTheirManifest(t *testing.T) {
 	t.Parallel()
-	store := newDailyStore(t, 2, nil)
+	store := newDailyStore(t, 2)
 	random := rand.New(rand.NewPCG(1, 2))
 	switchCount := 0
 	store.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
@@ -35,7 +35,7 @@ func TestRollupFilesAreDurableBeforeTheirManifest(t *testing.T) {
 
 func TestEveryFlippedByteOfARollupFileIsDetected(t *testing.T) {
 	t.Parallel()
-	store := newDailyStore(t, 0, nil)
+	store := newDailyStore(t, 0)
 	store.write(row.BatchHeader{}, makeNoise(rand.New(rand.NewPCG(1, 1)), powerSeries, row.TimeRange{Min: 0, Max: 2 * segment.Hour}, 50e9)...)
 	store.expireReadings(1)
 	final := store.version.rollups.finals[0]

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
@@ -142,8 +141,7 @@ func (s *Store) planAfterMerges(current *version, nowSeconds int64) rollupTask {
 		return s.makeUpdateTask(inputs)
 	}
 	rollups := current.rollups
-	// Earlier releases cannot read a segment that relies on final rollups.
-	if floor := current.findFinalizableFloor(); floor > current.finalFloor && s.shared.options.Format.Allows(topology.Format2) {
+	if floor := current.findFinalizableFloor(); floor > current.finalFloor {
 		days := row.TimeRange{Min: current.finalFloor, Max: floor - 1}
 		if replacedFloor := current.findReplacedFloor(); days.Min < replacedFloor {
 			days.Max = min(days.Max, replacedFloor-1)

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
@@ -16,8 +15,8 @@ import (
 )
 
 // newDailyStore returns a store with a segment for each of the days from 0 on, and with rollups of every level.
-func newDailyStore(t *testing.T, dayCount int64, format *topology.ClusterFormat) *scriptedStore {
-	store := newScriptedStore(t, SharedOptions{MaxSegmentBytes: 1000, FullRollupBytes: 1 << 20, MinRollupRows: 2, Format: format, CacheBytes: 1})
+func newDailyStore(t *testing.T, dayCount int64) *scriptedStore {
+	store := newScriptedStore(t, SharedOptions{MaxSegmentBytes: 1000, FullRollupBytes: 1 << 20, MinRollupRows: 2, CacheBytes: 1})
 	random := rand.New(rand.NewPCG(1, 1))
 	for day := range dayCount {
 		store.write(row.BatchHeader{}, makeNoise(random, powerSeries, selectDays(day, 1), 50e9)...)
@@ -55,7 +54,7 @@ func (s *scriptedStore) listReadFiles(times row.TimeRange, step int64) (segmentC
 
 func TestQueriesOnBucketEdgesReadNoSegment(t *testing.T) {
 	t.Parallel()
-	store := newDailyStore(t, 60, nil)
+	store := newDailyStore(t, 60)
 	for _, step := range []int64{segment.Day, segment.Hour, segment.TenMinutes, 0} {
 		times := row.TimeRange{Min: 3*segment.Day + 7*segment.TenMinutes, Max: 55*segment.Day - segment.TenMinutes - 1}
 		if segmentCount, rollupCount := store.listReadFiles(times, step); segmentCount != 0 || rollupCount > 20 {
@@ -66,7 +65,7 @@ func TestQueriesOnBucketEdgesReadNoSegment(t *testing.T) {
 
 func TestLateReadingCostsOneBucket(t *testing.T) {
 	t.Parallel()
-	store := newDailyStore(t, 60, nil)
+	store := newDailyStore(t, 60)
 	store.write(row.BatchHeader{}, testReading{powerSeries, 20*segment.Day + segment.Hour + 50e9, row.IntValue(1e6)})
 	store.flush()
 	if segmentCount, _ := store.listReadFiles(row.AllTime, segment.Day); segmentCount != 2 {
@@ -84,27 +83,9 @@ func TestLateReadingCostsOneBucket(t *testing.T) {
 	}
 }
 
-func TestReadingsStayUntilTheClusterHasFinalRollups(t *testing.T) {
-	t.Parallel()
-	store := newDailyStore(t, 4, new(topology.ClusterFormat))
-	before := store.Stats().StoredReadings
-	store.expireReadings(3)
-	store.expected.requireEqual(t, store.Store)
-	if stats := store.Stats(); stats.StoredReadings != before || len(store.version.rollups.finals) > 0 {
-		t.Fatalf("%d of %d readings remain in format 1, expected all and no final rollups", stats.StoredReadings, before)
-	}
-	store.options.Format = nil
-	upgraded := openReplica(t, store.fileSystem.Crash(nil), store.options)
-	requireNoError(t, upgraded.mergeAll())
-	store.expected.requireEqual(t, upgraded.Store)
-	if actual := upgraded.Stats().StoredReadings; actual != before/4 {
-		t.Fatalf("%d of %d readings remain in format 2, expected a quarter", actual, before)
-	}
-}
-
 func TestSegmentIsRefusedWithoutItsFinalRollups(t *testing.T) {
 	t.Parallel()
-	sender := newDailyStore(t, 3, nil)
+	sender := newDailyStore(t, 3)
 	sender.expireReadings(2)
 	receiver, pinned := openReplica(t, memfs.New(), sender.options), sender.PinSegment(1)
 	defer pinned.Release()
@@ -120,7 +101,7 @@ func TestSegmentIsRefusedWithoutItsFinalRollups(t *testing.T) {
 // At every operation of a catch-up past the floor and of the work that follows, a crashed copy can finish the catch-up.
 func TestCrashWhileReceivingFinalRollups(t *testing.T) {
 	t.Parallel()
-	sender := newDailyStore(t, 3, nil)
+	sender := newDailyStore(t, 3)
 	sender.expireReadings(1)
 	sender.expireReadings(2)
 	catchUp := func(replica *testReplica) {
@@ -152,7 +133,7 @@ func TestCrashWhileReceivingFinalRollups(t *testing.T) {
 
 func TestDamagedFinalRollupsGiveNoAnswerUntilRepaired(t *testing.T) {
 	t.Parallel()
-	store, peer := newDailyStore(t, 3, nil), newDailyStore(t, 3, nil)
+	store, peer := newDailyStore(t, 3), newDailyStore(t, 3)
 	store.expireReadings(2)
 	peer.expireReadings(2)
 	final := store.version.rollups.finals[0]
@@ -175,7 +156,7 @@ func TestDamagedFinalRollupsGiveNoAnswerUntilRepaired(t *testing.T) {
 
 func TestRollupsForgetOverwrittenAndDeletedNumbers(t *testing.T) {
 	t.Parallel()
-	store := newDailyStore(t, 3, nil)
+	store := newDailyStore(t, 3)
 	var texts []testReading
 	for _, reading := range store.expected.listReadings(powerSeries, row.TimeRange{Min: segment.Day, Max: segment.Day + segment.Hour - 1}, 0) {
 		texts = append(texts, testReading{powerSeries, reading.timestamp, row.StringValue([]byte("fault"))})
@@ -195,7 +176,7 @@ func TestRollupsForgetOverwrittenAndDeletedNumbers(t *testing.T) {
 
 func TestReceivedRollupsAreNotReadBeforeTheirIndex(t *testing.T) {
 	t.Parallel()
-	sender := newDailyStore(t, 3, nil)
+	sender := newDailyStore(t, 3)
 	sender.expireReadings(2)
 	receiver := openReplica(t, memfs.New(), sender.options)
 	requireNoError(t, receiver.installRollupsFrom(sender.Store, 0))
@@ -209,7 +190,7 @@ func TestReceivedRollupsAreNotReadBeforeTheirIndex(t *testing.T) {
 // After a forced recovery, other entries take the indexes of the lost ones.
 func TestRollupsOfLostSegmentsAreDropped(t *testing.T) {
 	t.Parallel()
-	store := newDailyStore(t, 3, nil)
+	store := newDailyStore(t, 3)
 	requireNoError(t, store.fileSystem.DeleteFile(store.version.segments[2].Path()))
 	reopened, report, err := Open(store.fileSystem, testDirectory, NewShared(store.options))
 	if err != nil || !report.Damaged {
@@ -244,7 +225,7 @@ func TestRollupsCoverSeriesThatFollowAnUnflushedDrop(t *testing.T) {
 // A query or Scrub can find the damage after the job was planned.
 func TestRebuildDoesNotOmitFinalRollupsThatBecomeDamaged(t *testing.T) {
 	t.Parallel()
-	sender := newDailyStore(t, 3, nil)
+	sender := newDailyStore(t, 3)
 	sender.expireReadings(2)
 	receiver := openReplica(t, memfs.New(), sender.options)
 	for receiver.applied < sender.applied {

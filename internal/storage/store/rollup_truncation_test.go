@@ -16,7 +16,7 @@ import (
 // newSurvivor returns a store with the first of a sender's segments, and with a final file of day 0 that also holds a series of
 // the next segment. With isPurged, the first segment is the sender's rewritten one, which relies on that file.
 func newSurvivor(t *testing.T, isPurged bool) *scriptedStore {
-	sender, survivor := newDailyStore(t, 1, nil), newDailyStore(t, 1, nil)
+	sender, survivor := newDailyStore(t, 1), newDailyStore(t, 1)
 	sender.write(row.BatchHeader{}, makeNoise(rand.New(rand.NewPCG(2, 2)), testSeries{"lost", "power"}, selectDays(0, 2), 50e9)...)
 	sender.flush()
 	for range 5 { // The final file's index exceeds those of the new epoch's entries.
@@ -131,7 +131,7 @@ func TestTruncationOfDamagedRollupsMakesQueriesFail(t *testing.T) {
 
 func TestFinalRollupsAheadOfTheIntactSegmentsSurviveInQuarantine(t *testing.T) {
 	t.Parallel()
-	store := newDailyStore(t, 3, nil)
+	store := newDailyStore(t, 3)
 	store.expireReadings(2)
 	segments, finals := store.version.segments, store.version.rollups.finals
 	requireNoError(t, store.fileSystem.DeleteFile(segments[len(segments)-1].Path()))

@@ -128,9 +128,7 @@ func (r *Router) sendAttempt(p *proposal) {
 	p.incarnation = r.senders[route.Leader].incarnation
 	p.isInFlight = true
 	sent := frame.Proposal{Attempt: p.attempt, Term: p.term, IsResend: p.isUncertain, IsBackfill: p.write.IsBackfill, SearchAfter: p.searchAfter}
-	if r.options.Format.Allows(topology.Format4) {
-		sent.NameChecksum = p.part.NameChecksum
-	}
+	sent.NameChecksum = p.part.NameChecksum
 	r.options.Outbox.AddProposal(route.Leader, shard, &sent, p.part.Command)
 }
 
