@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,27 +17,20 @@ import (
 const (
 	// maxStreams bounds the nodes that one query reads from at a time.
 	maxStreams = 64
-	// maxHeldBytes is how much of a node's answer is held back in memory, so that a failure can still be retried.
-	maxHeldBytes = 128 << 10
-	// maxSpareHeldBytes replaces maxHeldBytes while the node has spare memory. It covers the panel of a large farm.
-	maxSpareHeldBytes = 8 << 20
-	// defaultMaxSpooledBytes is the same with a temporary file. A longer answer is resumed; see resumption.go.
-	defaultMaxSpooledBytes = 32 << 20
 	// maxOwnReadingShards is the number of shards up to which the coordinator decodes raw readings itself.
 	maxOwnReadingShards = 8
 	// defaultRetryTimeout is how long a shard is retried after its first failure. It spans an election.
 	defaultRetryTimeout = 5 * time.Second
-	// maxRenewals bounds how often a shard that has answered for a while gets a new retry timeout, since it may fail each time.
-	maxRenewals = 4
+	// maxRenewals bounds the new retry timeouts of a shard that fails each time without delivering anything new.
+	maxRenewals = 12
 	// fallbackCycle is the number of attempts in which a follower read without a leader asks three replicas, and the leader again.
-	fallbackCycle       = 4
-	leaderSearchTimeout = time.Second
-	minBackoff          = 5 * time.Millisecond
-	maxBackoff          = 200 * time.Millisecond
+	fallbackCycle = 4
+	minBackoff    = 5 * time.Millisecond
+	maxBackoff    = 200 * time.Millisecond
 )
 
 // coordinator runs one query: it assigns the shards to nodes, retries those
-// that fail, and passes every shard's pages to consumePage exactly once.
+// that fail, and passes every shard's result to decoder, or to the parent of a relay, exactly once.
 type coordinator struct {
 	service *Service
 	plan    *plan
@@ -46,8 +38,7 @@ type coordinator struct {
 	cancel  context.CancelCauseFunc
 	account *account
 	relay   *relayOutput // Nil on the node that received the query.
-	// decoder is set if the visitors cannot discard what they have received.
-	decoder *pageDecoder
+	decoder *pageDecoder // Nil on a relay that forwards the pages.
 	tasks   sync.WaitGroup
 	streams chan struct{} // Semaphore of maxStreams.
 
@@ -59,10 +50,9 @@ type coordinator struct {
 	unreachedCount int
 	seriesCount    int
 
-	outputMutex sync.Mutex // Guards the next three fields.
-	hasDecoded  bool
-	consumePage func(page []byte, unfinished bool) error
-	pacer       pacer
+	outputSemaphore chan struct{} // Guards decoder and the next two fields; see seriesLock.
+	hasDelivered    bool
+	pacer           pacer
 }
 
 // attempt is one try at some shards.
@@ -73,12 +63,27 @@ type attempt struct {
 	deadline      time.Time // Set at the first failure.
 	renewalCount  int       // Of deadline.
 	fallbackCount int       // The attempts of a follower read since its first at the leader.
+	resumed       *cursor   // Nil unless the attempt continues the streaming cursor of its one shard.
 }
+
+// renewDeadline starts the retry timeout again after an attempt that has done some work. If that has not advanced the answer, it counts against maxRenewals.
+func (a *attempt) renewDeadline(timeout time.Duration, hasAdvanced bool) {
+	if !hasAdvanced {
+		a.renewalCount++
+	}
+	if hasAdvanced || a.renewalCount <= maxRenewals {
+		a.deadline = time.Now().Add(timeout)
+	}
+}
+
+// needsStreamSlot is false for a cursor that holds the output, since the streams in all slots may be waiting for that.
+func (a *attempt) needsStreamSlot() bool { return a.resumed == nil || !a.resumed.output.isHeld }
 
 func (s *Service) newCoordinator(ctx context.Context, cancel context.CancelCauseFunc, p *plan, shardCount int) *coordinator {
 	c := &coordinator{
 		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.openAccount(p),
 		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: shardCount,
+		outputSemaphore: make(chan struct{}, 1),
 	}
 	c.pacer.account = c.account
 	c.pacer.slot.MayBlock = true
@@ -97,11 +102,8 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 		}
 	}
 	c := s.newCoordinator(ctx, cancel, p, len(shards))
-	if !p.isRepeatable {
-		c.decoder = decoder
-	}
-	c.consumePage = func(page []byte, _ bool) error { return decoder.decodePage(page) }
-	first := attempt{assignment: assignment{shards: shards, conditions: visited.Conditions, linearizable: p.Consistency == ConsistencyLeader || p.avoidsOwnReplicas}}
+	c.decoder = decoder
+	first := attempt{assignment: assignment{shards: shards, conditions: visited.Conditions, linearizable: p.Consistency == ConsistencyLeader}}
 	if len(shards) > 0 && first.linearizable && p.prefersOwnReplicas(len(shards)) {
 		first.confirmed = s.config.Engine.ReadWithPeers(ctx, shards)
 	}
@@ -118,7 +120,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 	}
 	c.tasks.Wait()
 	err := context.Cause(ctx)
-	if c.hasDecoded && errors.Is(err, errOutdatedPlan) { // Another plan would repeat those pages.
+	if c.hasDelivered && errors.Is(err, errOutdatedPlan) { // Another plan would repeat those pages.
 		return fmt.Errorf("%w: a shard reported in mid-stream that %s", ErrUnavailable, err.Error())
 	}
 	if err != nil || finish == nil {
@@ -130,7 +132,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 // prefersOwnReplicas reports whether sending the result would cost more than the work that it takes off the coordinator.
 // Aggregates stay with the leaders: their results are small, and one node then holds the cached state of each shard.
 func (p *plan) prefersOwnReplicas(shardCount int) bool {
-	return !p.avoidsOwnReplicas && (p.operation == operationLatest || p.operation == operationReadings && shardCount <= maxOwnReadingShards)
+	return p.operation == operationLatest || p.operation == operationReadings && shardCount <= maxOwnReadingShards
 }
 
 // dispatch sends one request to each node that current needs. The last runs on the calling goroutine.
@@ -149,7 +151,7 @@ func (c *coordinator) dispatch(current attempt) {
 			c.retry(current, errNoLeader)
 			continue
 		}
-		if !c.acquireStream() {
+		if current.needsStreamSlot() && !c.acquireStream() {
 			return
 		}
 		if next := (&stream{coordinator: c, attempt: current, node: node}); remainingCount > 0 {
@@ -158,33 +160,6 @@ func (c *coordinator) dispatch(current attempt) {
 			next.run()
 		}
 	}
-}
-
-// chooseNodes returns the node to ask for each shard of current, or 0.
-func (c *coordinator) chooseNodes(current attempt) []topology.NodeID {
-	config := &c.service.config
-	if current.maySpread {
-		if nodes := c.service.spreadOverReplicas(current.shards); nodes != nil {
-			return nodes
-		}
-	}
-	if current.linearizable {
-		ctx, cancel := context.WithTimeout(c.ctx, leaderSearchTimeout)
-		defer cancel()
-		return config.Engine.FindLeaders(ctx, current.shards, current.failureCount > 0)
-	}
-	nodes := make([]topology.NodeID, len(current.shards))
-	for index, shard := range current.shards {
-		if replicas := config.Placement(shard); current.fallbackCount > 0 && len(replicas) > 0 {
-			nodes[index] = replicas[(current.fallbackCount-current.fallbackCount/fallbackCycle)%len(replicas)]
-		} else if slices.Contains(replicas, config.Node) {
-			nodes[index] = config.Node
-		} else if len(replicas) > 0 {
-			// The rotation differs by node to spread the load, and by attempt to pass a failed replica.
-			nodes[index] = replicas[(int(config.Node)+current.failureCount)%len(replicas)]
-		}
-	}
-	return nodes
 }
 
 func (c *coordinator) acquireStream() bool {
@@ -239,20 +214,6 @@ func (c *coordinator) retry(failed attempt, cause error) {
 	})
 }
 
-// mustCatchUp reports whether this node is a voter of shard whose replica refuses follower reads.
-// A replica with a damaged segment grants the snapshot, and fails only on the damaged page.
-func (c *coordinator) mustCatchUp(shard topology.ShardID) bool {
-	config := &c.service.config
-	if !slices.Contains(config.Placement(shard), config.Node) || config.IsMoveTarget != nil && config.IsMoveTarget(shard) {
-		return false
-	}
-	result := config.Engine.Read(c.ctx, []topology.ShardID{shard}, false)[0]
-	if result.Err == nil {
-		result.Snapshot.Release()
-	}
-	return result.Err != nil
-}
-
 // recordReached counts shards and their series as reached. Negative counts undo that.
 func (c *coordinator) recordReached(shardCount, seriesCount int) error {
 	c.mutex.Lock()
@@ -268,165 +229,10 @@ func (c *coordinator) recordReached(shardCount, seriesCount int) error {
 	return nil
 }
 
-// stream is the answer of one node. It implements resultSink.
-type stream struct {
-	*coordinator
-	attempt
-	node topology.NodeID
-
-	hasHeader, hasDelivered bool
-	matchedCount            int
-	held                    heldPages
-	delivered               *deliveryLog // Nil unless pages have reached decoder before the end of the answer.
-	heldBytes               int
-	output                  seriesLock
-	buffers                 bufferCharge
-}
-
-func (s *stream) run() {
-	s.output.mutex = &s.outputMutex
-	s.buffers.account = s.account
-	s.held.memory.budget = &s.service.memory
-	defer func() {
-		if recovered := recover(); recovered != nil {
-			s.cancel(reportPanic(recovered))
-		}
-		s.output.unlock()
-		s.buffers.release()
-		s.held.discardPages()
-		if s.delivered != nil {
-			s.delivered.memory.release()
-		}
-		<-s.streams
-	}()
-	isLocal := s.node == s.service.config.Node
-	startTime := time.Now()
-	err := s.readAnswer(isLocal)
-	if err == nil {
-		err = s.held.drainPages(s.deliverPage)
-	}
-	switch {
-	case err == nil || s.ctx.Err() != nil:
-	case errors.Is(err, ErrInvalid) || errors.Is(err, ErrLimit) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrTimeout):
-		s.cancel(err)
-	case s.hasDelivered:
-		if err = s.resumeAnswer(err); err != nil {
-			s.cancel(err)
-		}
-	default:
-		s.service.recordFailure(s.node, err)
-		if s.hasHeader {
-			_ = s.recordReached(-len(s.shards), -s.matchedCount) // Lowering the count exceeds no limit.
-		}
-		if s.hasHeader && time.Since(startTime) >= s.service.retryTimeout/5 && s.renewalCount < maxRenewals {
-			s.renewalCount++
-			s.deadline = time.Now().Add(s.service.retryTimeout)
-		}
-		// Asking the node's own damaged replica again would not help.
-		s.linearizable = s.linearizable || isLocal
-		s.confirmed = nil
-		if len(s.shards) > 0 {
-			s.retry(s.attempt, fmt.Errorf("node %d: %w", s.node, err))
-		}
-	}
-}
-
-func (s *stream) readAnswer(isLocal bool) error {
-	if isLocal {
-		// The execution owns the snapshots of s.confirmed, so it must run. A refusal ends it through the context.
-		if err := s.buffers.resize(baseBufferBytes); err != nil {
-			s.cancel(err)
-		}
-		return s.service.execute(s.ctx, s.plan, s.assignment, s.account, s)
-	}
-	if err := s.buffers.resize(baseBufferBytes + exchangeBufferBytes); err != nil {
-		return err
-	}
-	return s.service.callPeer(s.ctx, s.node, s.plan, s.assignment, s)
-}
-
-func (s *stream) writeHeader(answer header) error {
-	if len(answer.refuted) > 0 {
-		return s.discardPlan(answer.refuted)
-	}
-	if len(answer.refusedShards) > 0 {
-		// A replica that is recovering or gone is bypassed through a leader read.
-		s.service.avoided.avoidNode(s.node, refusalAvoidance)
-		refused := s.attempt
-		refused.assignment = assignment{linearizable: true, conditions: s.conditions}
-		var accepted []topology.ShardID
-		for _, shard := range s.shards {
-			if slices.Contains(answer.refusedShards, shard) {
-				refused.shards = append(refused.shards, shard)
-			} else {
-				accepted = append(accepted, shard)
-			}
-		}
-		s.shards = accepted
-		if len(refused.shards) > 0 {
-			s.retry(refused, fmt.Errorf("node %d: %s", s.node, cmp.Or(answer.reason, "refused")))
-		}
-	}
-	s.hasHeader = true
-	s.matchedCount = answer.seriesCount
-	return s.recordReached(len(s.shards), answer.seriesCount)
-}
-
-func (s *stream) writePage(page []byte, unfinished bool) error {
-	previousBytes := s.heldBytes
-	s.heldBytes += len(page)
-	if s.heldBytes <= maxHeldBytes {
-		s.held.addPage(page, unfinished)
-		return nil
-	}
-	if previousBytes <= maxHeldBytes {
-		if err := s.buffers.grow(streamingBufferBytes); err != nil {
-			return err
-		}
-	}
-	if s.decoder != nil && s.delivered == nil {
-		isSmall := len(s.shards) <= maxFanOut && s.heldBytes <= min(maxSpareHeldBytes, s.service.maxSpooledBytes)
-		if isSmall && s.held.memory.growIfSpare(len(page)) {
-			s.held.addPage(page, unfinished)
-			return nil
-		}
-		// The node's own replica fails only by damage, and its readings resume well. Sums may differ in rounding between replicas.
-		maySpool := s.heldBytes <= s.service.maxSpooledBytes && (s.node != s.service.config.Node || s.plan.operation == operationAggregate)
-		if maySpool && s.held.spoolPage(page, unfinished, s.service.memory.limitBytes) {
-			return nil
-		}
-		s.delivered = newDeliveryLog(s.decoder, &s.service.memory)
-	}
-	if err := s.held.drainPages(s.deliverPage); err != nil {
-		return err
-	}
-	return s.deliverPage(page, unfinished)
-}
-
-// deliverPage decodes a page. Any failure in it ends the query.
-func (s *stream) deliverPage(page []byte, unfinished bool) error {
-	select {
-	case <-s.barrier:
-	case <-s.ctx.Done():
-	}
-	if s.ctx.Err() != nil { // The decoder may serve another plan.
-		return context.Cause(s.ctx)
-	}
-	s.hasDelivered = true
-	s.output.lock()
-	s.hasDecoded = true
-	err := s.pacer.runPaced(s.ctx, func() error {
-		if s.delivered != nil {
-			return s.delivered.decoder.decodePage(page)
-		}
-		return s.consumePage(page, unfinished)
-	})
+// failQuery ends the query with err unless that is nil, and returns it.
+func (c *coordinator) failQuery(err error) error {
 	if err != nil {
-		s.cancel(err)
-		return err
+		c.cancel(err)
 	}
-	if !unfinished {
-		s.output.unlock()
-	}
-	return nil
+	return err
 }

@@ -7,5 +7,5 @@ func (s *Service) GetEngine() Engine { return s.config.Engine }
 
 // CountLeaderlessShards returns the number of shards whose queries fail without retries.
 func (s *Service) CountLeaderlessShards() int {
-	return len(s.leaderless.selectShards(s.config.Router.Layout().ListShards()))
+	return len(s.listLeaderlessShards())
 }

@@ -41,26 +41,37 @@ type header struct {
 type resultSink interface {
 	writeHeader(header) error
 	writePage(page []byte, unfinished bool) error
+	// markPart makes the part with the results of shards current: the following pages belong to it or, if isComplete,
+	// no further one does. The pages of an answer without marks form one part. No mark follows an unfinished page.
+	markPart(shards []topology.ShardID, isComplete bool) error
 }
 
 // seriesLock is one producer's hold on a shared output. A producer keeps it
 // from page to page while a series is unfinished.
 type seriesLock struct {
-	mutex  *sync.Mutex
-	isHeld bool
+	semaphore chan struct{} // Has capacity 1.
+	isHeld    bool
 }
 
-func (l *seriesLock) lock() {
+// lock returns the cause of ctx if that has ended, whether or not it has got the lock.
+func (l *seriesLock) lock(ctx context.Context) error {
 	if !l.isHeld {
-		l.mutex.Lock()
-		l.isHeld = true
+		select {
+		case l.semaphore <- struct{}{}:
+			l.isHeld = true
+		case <-ctx.Done():
+		}
 	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 func (l *seriesLock) unlock() {
 	if l.isHeld {
 		l.isHeld = false
-		l.mutex.Unlock()
+		<-l.semaphore
 	}
 }
 
@@ -83,13 +94,18 @@ type execution struct {
 	seriesCount int // Of all tasks, once the header is known.
 
 	// taskMutex guards nextTask, the tasks from that index on, and pins.
-	taskMutex   sync.Mutex
-	tasks       []shardTask
-	nextTask    int
-	pins        pinWatch
-	outputMutex sync.Mutex
-	hasHelpers  atomic.Bool
-	helpers     sync.WaitGroup
+	taskMutex sync.Mutex
+	tasks     []shardTask
+	nextTask  int
+	pins      pinWatch
+
+	// marksParts means that each shard is a part of the answer.
+	marksParts      bool
+	outputSemaphore chan struct{} // Guards sink and markedTask; see seriesLock.
+	markedTask      *shardTask    // Its shard is the current part.
+
+	hasHelpers atomic.Bool
+	helpers    sync.WaitGroup
 }
 
 // readShards returns the local replicas' snapshots.
@@ -112,6 +128,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	e := &execution{service: s, plan: p, account: usage, sink: sink, ctx: ctx, cancel: cancel, tasks: make([]shardTask, 0, len(results))}
+	e.marksParts, e.outputSemaphore = len(assigned.shards) > 1 && p.separatesShards(), make(chan struct{}, 1)
 	defer e.releaseSnapshots()
 	var answer header
 	for index, result := range results {

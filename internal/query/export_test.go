@@ -10,7 +10,7 @@ import (
 
 func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = timeout }
 
-func (s *Service) SetMaxSpooledBytes(limitBytes int) { s.maxSpooledBytes = limitBytes }
+func (s *Service) SetMaxHeldBytes(limitBytes int) { s.maxHeldBytes = limitBytes }
 
 func (s *Service) SetMoveTarget(target topology.ShardID) {
 	s.config.IsMoveTarget = func(shard topology.ShardID) bool { return shard == target }

@@ -8,11 +8,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/spool"
 )
 
-// heldPages is the start of a node's answer. The coordinator holds it back, so that a failure can still be retried.
+// heldPages is the start of a part of an answer. The coordinator holds it back, so that a failure can still be retried.
 type heldPages struct {
-	pages  []heldPage
-	memory reservation // Of the pages in memory beyond maxHeldBytes.
-	file   spool.File
+	pages     []heldPage
+	memory    reservation // Of the pages in memory beyond maxSmallAnswerBytes.
+	file      spool.File
+	sizeBytes int
 }
 
 type heldPage struct {
@@ -22,6 +23,7 @@ type heldPage struct {
 }
 
 func (h *heldPages) addPage(page []byte, unfinished bool) {
+	h.sizeBytes += len(page)
 	h.pages = append(h.pages, heldPage{page: append(acquireBuffer(), page...), unfinished: unfinished})
 }
 
@@ -30,13 +32,17 @@ func (h *heldPages) spoolPage(page []byte, unfinished bool, maxTotalBytes int64)
 	if h.file.Append(page, min(maxTotalBytes, spool.MaxTotalBytes/4)) != nil {
 		return false
 	}
+	h.sizeBytes += len(page)
 	h.pages = append(h.pages, heldPage{spooledBytes: len(page), unfinished: unfinished})
 	return true
 }
 
 // drainPages passes the pages to deliver in order, and empties h.
 func (h *heldPages) drainPages(deliver func(page []byte, unfinished bool) error) error {
-	spooled := h.file.NewReader()
+	var spooled io.Reader
+	if h.file.SizeBytes() > 0 {
+		spooled = h.file.NewReader()
+	}
 	for _, held := range h.pages {
 		if held.page == nil {
 			held.page = slices.Grow(acquireBuffer(), held.spooledBytes)[:held.spooledBytes]
@@ -54,7 +60,7 @@ func (h *heldPages) drainPages(deliver func(page []byte, unfinished bool) error)
 }
 
 func (h *heldPages) discardPages() {
-	h.pages = nil
+	h.pages, h.sizeBytes = nil, 0
 	h.memory.release()
 	h.file.Close()
 }

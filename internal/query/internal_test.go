@@ -34,8 +34,9 @@ func FuzzDecodeRequest(f *testing.F) {
 
 type decodingSink struct{ pageDecoder }
 
-func (*decodingSink) writeHeader(header) error              { return nil }
-func (s *decodingSink) writePage(page []byte, _ bool) error { return s.decodePage(page) }
+func (*decodingSink) writeHeader(header) error                { return nil }
+func (*decodingSink) markPart([]topology.ShardID, bool) error { return nil }
+func (s *decodingSink) writePage(page []byte, _ bool) error   { return s.decodePage(page) }
 
 func FuzzReadAnswer(f *testing.F) {
 	var answer bytes.Buffer

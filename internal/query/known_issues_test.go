@@ -3,26 +3,12 @@ package query_test
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
-
-// A limit of 0 for held answers stands for an answer of over 32 MiB. The failed node took its snapshot with it, and the client has a part of that.
-func TestKnownIssueStreamFailsAfterANodeFailureAndAWrite(t *testing.T) {
-	var cluster *querytest.Cluster
-	cluster = startClusterWithCuts(t, 0, func() { writeToEachLog(cluster, model{}, origin) }, 3_000_000)
-	writeLongSeries(cluster)
-	err := cluster.Services[1].Readings(t.Context(), makeRequest(t, `log`), discardReadings)
-	if err != nil && (!errors.Is(err, query.ErrUnavailable) || !strings.Contains(err.Error(), "has changed")) {
-		t.Fatalf("Readings returned %v, expected ErrUnavailable for a changed answer", err)
-	}
-	knownissue.ExpectFailure(t, err)
-}
 
 // Small results are never refused, so that a dashboard works beside large queries.
 func TestKnownIssueSmallQueriesExceedTheMemoryShare(t *testing.T) {

@@ -133,6 +133,11 @@ func (send frameSink) writePage(page []byte, unfinished bool) error {
 	return send(page, framePage)
 }
 
+// markPart uses the payload of a keepalive, which a coordinator of release 0.5.0 skips.
+func (send frameSink) markPart(shards []topology.ShardID, isComplete bool) error {
+	return send(wire.AppendBool(appendShards(nil, shards), isComplete), frameKeepalive)
+}
+
 // sendFrame flushes a header that refuses shards, so that their retry starts at once.
 func (w *frameWriter) sendFrame(payload []byte, frameType byte) error {
 	err := w.writeFrame(frameType, payload)
@@ -224,7 +229,13 @@ func readAnswer(source io.Reader, sink resultSink, onHeader func()) error {
 		payload = slices.Grow(payload[:0], length)[:length]
 		_, err := io.ReadFull(source, payload)
 		switch frameType := prefix[0]; {
-		case err != nil || frameType == frameKeepalive:
+		case err != nil || frameType == frameKeepalive && length == 0:
+		case frameType == frameKeepalive && hasHeader:
+			decoder := wire.NewDecoder(payload)
+			shards, isComplete := decodeShards(&decoder), decoder.Bool()
+			if err = decoder.Err(); err == nil {
+				err = sink.markPart(shards, isComplete)
+			}
 		case frameType == frameHeader && !hasHeader:
 			decoder := wire.NewDecoder(payload)
 			answer := header{refusedShards: decodeShards(&decoder), seriesCount: int(decoder.Uvarint()), reason: string(decoder.Bytes())}

@@ -47,12 +47,8 @@ type plan struct {
 	now int64
 	// packsPages is set for a coordinator on another node.
 	packsPages bool
-	// isRepeatable is set on the coordinator if its caller uses RepeatAfterNodeFailure.
-	isRepeatable bool
 	// avoidsRelays is set on the coordinator if the groups are too many for a relay to hold.
 	avoidsRelays bool
-	// avoidsOwnReplicas is set on the coordinator if one of them has failed in mid-stream. The leaders are then asked first.
-	avoidsOwnReplicas bool
 
 	// evaluation is set by prepare for operationAggregate and operationWindows.
 	evaluation *aggregate.Plan
@@ -95,6 +91,14 @@ func (p *plan) prepare() (err error) {
 func (p *plan) isTimeWeighted() bool {
 	return slices.ContainsFunc(p.aggregation.Functions, aggregate.Function.IsTimeWeighted)
 }
+
+// separatesShards reports whether a node sends the result of each of its shards by itself. It merges groups and label lists instead.
+func (p *plan) separatesShards() bool {
+	return p.aggregation.Grouping == nil && p.operation < operationLabelNames
+}
+
+// isPromQL reports whether the PromQL engine loads the result, which it needs whole before it can begin.
+func (p *plan) isPromQL() bool { return p.windows.Count > 0 }
 
 // assignment is the part of a query that one node executes.
 type assignment struct {

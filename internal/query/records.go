@@ -91,17 +91,22 @@ func (e *pageEncoder) beginRecord() error {
 	return nil
 }
 
-func (e *pageEncoder) emitPage(unfinished bool) error {
+// takePage ends the current page, and returns it. It may be empty, and is valid until the next record.
+func (e *pageEncoder) takePage(unfinished bool) []byte {
 	page := e.page
 	e.page = e.page[:0]
 	e.isKeyInPage = false
 	e.hasUnfinishedSeries = unfinished
 	e.names = ""
 	e.pageNames = e.pageNames[:0]
-	if len(page) == 0 {
-		return nil
+	return page
+}
+
+func (e *pageEncoder) emitPage(unfinished bool) error {
+	if page := e.takePage(unfinished); len(page) > 0 {
+		return e.emit(page, unfinished)
 	}
-	return e.emit(page, unfinished)
+	return nil
 }
 
 func (e *pageEncoder) appendText(text string) error {
@@ -224,9 +229,8 @@ type pageDecoder struct {
 	visitText     func([]byte) error
 	visitLatest   LatestVisitor
 
-	series       Series
-	nameCount    int // Of latest.Names, within a page.
-	decodedBytes int
+	series    Series
+	nameCount int // Of latest.Names, within a page.
 	*decoderBuffers
 }
 
@@ -243,7 +247,6 @@ var decoderBuffersPool = sync.Pool{New: func() any { return new(decoderBuffers) 
 func (d *pageDecoder) decodePage(page []byte) (err error) {
 	decoder := wire.NewDecoder(page)
 	d.nameCount = 0
-	d.decodedBytes += len(page)
 	pageNames := make([][]byte, 0, maxPageNameLists)
 	for decoder.Len() > 0 && err == nil {
 		switch record := decoder.Byte(); {

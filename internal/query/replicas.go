@@ -1,53 +1,58 @@
 package query
 
 import (
+	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 const (
-	// failureAvoidance is how long a node that did not answer gets only the reads that need it. Finding out again costs up to headerIdleTimeout.
-	failureAvoidance = 30 * time.Second
-	// refusalAvoidance is the same for a node whose replica was behind.
-	refusalAvoidance = time.Second
+	// bypassCycle is the number of attempts of which the last asks a damaged replica nevertheless. It may be the only one that can answer.
+	bypassCycle = 3
+	// minFailingDiskShards is the number of damaged replicas from which a node's other replicas are bypassed too.
+	minFailingDiskShards = 2
 )
 
-// avoidedNodes holds the nodes that recently failed a read.
-type avoidedNodes struct {
-	mutex    sync.Mutex
-	endTimes map[topology.NodeID]time.Time
-	damaged  damagedReplicas
+// chooseNodes returns the node to ask for each shard of current, or 0.
+func (c *coordinator) chooseNodes(current attempt) []topology.NodeID {
+	config := &c.service.config
+	if current.maySpread {
+		if nodes := c.service.spreadOverReplicas(current.shards); nodes != nil {
+			return nodes
+		}
+	}
+	if current.linearizable {
+		ctx, cancel := context.WithTimeout(c.ctx, leaderSearchTimeout)
+		defer cancel()
+		return config.Engine.FindLeaders(ctx, current.shards, current.failureCount > 0)
+	}
+	nodes := make([]topology.NodeID, len(current.shards))
+	for index, shard := range current.shards {
+		if replicas := config.Placement(shard); current.fallbackCount > 0 && len(replicas) > 0 {
+			nodes[index] = replicas[(current.fallbackCount-current.fallbackCount/fallbackCycle)%len(replicas)]
+		} else if slices.Contains(replicas, config.Node) {
+			nodes[index] = config.Node
+		} else if len(replicas) > 0 {
+			// The rotation differs by node to spread the load, and by attempt to pass a failed replica.
+			nodes[index] = replicas[(int(config.Node)+current.failureCount)%len(replicas)]
+		}
+	}
+	return nodes
 }
 
-func (a *avoidedNodes) avoidNode(node topology.NodeID, duration time.Duration) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.endTimes == nil {
-		a.endTimes = map[topology.NodeID]time.Time{}
+// mustCatchUp reports whether this node is a voter of shard whose replica refuses follower reads.
+// A replica with a damaged segment grants the snapshot, and fails only on the damaged page.
+func (c *coordinator) mustCatchUp(shard topology.ShardID) bool {
+	config := &c.service.config
+	if !slices.Contains(config.Placement(shard), config.Node) || config.IsMoveTarget != nil && config.IsMoveTarget(shard) {
+		return false
 	}
-	if endTime := time.Now().Add(duration); endTime.After(a.endTimes[node]) {
-		a.endTimes[node] = endTime
+	result := config.Engine.Read(c.ctx, []topology.ShardID{shard}, false)[0]
+	if result.Err == nil {
+		result.Snapshot.Release()
 	}
-}
-
-func (a *avoidedNodes) isAvoided(node topology.NodeID) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	endTime, isFound := a.endTimes[node]
-	if isFound && time.Now().After(endTime) {
-		delete(a.endTimes, node)
-	}
-	return isFound
-}
-
-// chooseLeastAvoided returns the one of nodes whose avoidance ends first.
-func (a *avoidedNodes) chooseLeastAvoided(nodes []topology.NodeID) topology.NodeID {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return slices.MinFunc(nodes, func(left, right topology.NodeID) int { return a.endTimes[left].Compare(a.endTimes[right]) })
+	return result.Err != nil
 }
 
 // spreadOverReplicas returns a replica of each shard for a linearizable read, or nil to ask the leaders. Any replica
@@ -64,7 +69,7 @@ func (s *Service) spreadOverReplicas(shards []topology.ShardID) []topology.NodeI
 		case len(replicas) > 0:
 			nodes[index] = replicas[int(s.config.Node)%len(replicas)]
 		}
-		if nodes[index] == 0 || s.avoided.isAvoided(nodes[index]) {
+		if nodes[index] == 0 || s.health.isAvoided(nodes[index]) {
 			return nil
 		}
 		isLocal = isLocal && nodes[index] == s.config.Node
@@ -73,4 +78,32 @@ func (s *Service) spreadOverReplicas(shards []topology.ShardID) []topology.NodeI
 		return nil
 	}
 	return nodes
+}
+
+// bypassDamagedReplicas replaces the damaged ones among nodes, which were chosen for the shards of current, by other replicas.
+// A linearizable read stays so: a follower confirms it with the leader, or refuses it.
+func (c *coordinator) bypassDamagedReplicas(current attempt, nodes []topology.NodeID) {
+	s := c.service
+	damaged := map[topology.NodeID][]topology.ShardID{}
+	for _, found := range s.health.listFaults(faultDamage) {
+		damaged[found.node] = append(damaged[found.node], found.shard)
+	}
+	if len(damaged) == 0 || current.failureCount%bypassCycle == bypassCycle-1 || current.fallbackCount > 0 {
+		return
+	}
+	for index, shard := range current.shards {
+		isDamaged := slices.Contains(damaged[nodes[index]], shard)
+		if !isDamaged && len(damaged[nodes[index]]) < minFailingDiskShards || !current.linearizable && c.mustCatchUp(shard) {
+			continue
+		}
+		// A read that may need only intact pages does not wait for a node that has been silent.
+		isBypassRequired := isDamaged && current.failureCount > 0
+		others := slices.DeleteFunc(slices.Clone(s.config.Placement(shard)), func(node topology.NodeID) bool {
+			return slices.Contains(damaged[node], shard) || !isDamaged && len(damaged[node]) >= minFailingDiskShards ||
+				!isBypassRequired && s.health.isAvoided(node)
+		})
+		if len(others) > 0 {
+			nodes[index] = s.health.chooseLeastAvoided(others)
+		}
+	}
 }

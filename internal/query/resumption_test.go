@@ -1,11 +1,15 @@
 package query_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,10 +37,10 @@ func (o closeObserver) Close() error {
 
 // startClusterWithCuts ends the answers of peers after each of byteCounts in turn. It calls beforeRetry
 // at the end of the first, so that the duration of that call does not count against the retry timeout.
-// Services[1] reads all shards from one peer, and holds back up to heldBytes of its answer.
-func startClusterWithCuts(t *testing.T, heldBytes int, beforeRetry func(), byteCounts ...int64) *querytest.Cluster {
+// Services[1] reads all shards from one peer, and holds back up to heldBytes of the result of each.
+func startClusterWithCuts(t *testing.T, shardCount, heldBytes int, beforeRetry func(), byteCounts ...int64) *querytest.Cluster {
 	var callCount atomic.Int64
-	options := querytest.Options{NodeCount: 2, ShardCount: 12}
+	options := querytest.Options{NodeCount: 2, ShardCount: shardCount}
 	cluster := querytest.NewCluster(t, interceptCalls(options, func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
 		index := int(callCount.Add(1)) - 1
 		if index >= len(byteCounts) {
@@ -54,7 +58,7 @@ func startClusterWithCuts(t *testing.T, heldBytes int, beforeRetry func(), byteC
 	for shard := range topology.ShardID(options.ShardCount) {
 		cluster.SetLeader(shard, 1)
 	}
-	cluster.Services[1].SetMaxSpooledBytes(heldBytes)
+	cluster.Services[1].SetMaxHeldBytes(heldBytes)
 	t.Cleanup(func() {
 		waitUntilIdle(t, cluster)
 		if int(callCount.Load()) <= len(byteCounts) {
@@ -65,20 +69,26 @@ func startClusterWithCuts(t *testing.T, heldBytes int, beforeRetry func(), byteC
 }
 
 func TestReadingsOutlastFailuresInMidStream(t *testing.T) {
-	for _, heldBytes := range []int{0, 1 << 20, 32 << 20} {
-		t.Run(fmt.Sprint(heldBytes), func(t *testing.T) {
-			t.Parallel()
-			var cluster *querytest.Cluster
-			cluster = startClusterWithCuts(t, heldBytes, func() { cluster.Compact() }, 400_000, 1_500_000, 300_000, 3_000_000, 5_000_000)
-			requireCompleteReadings(t, cluster.Services[1], writeLongSeries(cluster), makeRequest(t, `{__name__!=""}`))
-		})
+	for _, shardCount := range []int{1, 12} {
+		for _, heldBytes := range []int{0, 1 << 20, 32 << 20} {
+			t.Run(fmt.Sprintf("%d shards, %d bytes", shardCount, heldBytes), func(t *testing.T) {
+				t.Parallel()
+				var cluster *querytest.Cluster
+				byteCounts := []int64{400_000, 1_500_000, 300_000, 3_000_000, 5_000_000}
+				if shardCount > 1 { // The later answers are shorter, because they omit the delivered shards.
+					byteCounts = byteCounts[:3]
+				}
+				cluster = startClusterWithCuts(t, shardCount, heldBytes, func() { cluster.Compact() }, byteCounts...)
+				requireCompleteReadings(t, cluster.Services[1], writeLongSeries(cluster), makeRequest(t, `{__name__!=""}`))
+			})
+		}
 	}
 }
 
 // Each resumed answer ends before the end of the first, so it may have nothing new, but later than the previous one.
 func TestResumingContinuesWhileEachAnswerIsLonger(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterWithCuts(t, 0, func() {}, 5_000_000, 1_000_000, 2_000_000, 3_000_000)
+	cluster := startClusterWithCuts(t, 12, 0, func() {}, 5_000_000, 1_000_000, 2_000_000, 3_000_000)
 	requireCompleteReadings(t, cluster.Services[1], writeOneLongSeries(cluster), makeRequest(t, `log`))
 }
 
@@ -88,10 +98,10 @@ func TestResumingEndsIfEachAnswerFailsAtTheSameOffset(t *testing.T) {
 		return truncateAnswer(1_000_000, call)
 	}))
 	cluster.SetLeader(0, 1)
-	cluster.Services[1].SetMaxSpooledBytes(0)
+	cluster.Services[1].SetMaxHeldBytes(0)
 	writeOneLongSeries(cluster)
 	err := cluster.Services[1].Readings(t.Context(), makeRequest(t, `log`), discardReadings)
-	if !errors.Is(err, query.ErrUnavailable) || !strings.Contains(err.Error(), "resuming failed") {
+	if !errors.Is(err, query.ErrUnavailable) || !strings.Contains(err.Error(), "did not answer") {
 		t.Errorf("Readings returned %v, expected ErrUnavailable after resuming", err)
 	}
 }
@@ -130,7 +140,7 @@ func TestEachOperationOutlastsAFailureInMidStream(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startClusterWithCuts(t, 0, func() {}, 400_000)
+			cluster := startClusterWithCuts(t, 4, 0, func() {}, 400_000)
 			for index := range turbineCount {
 				cluster.Write(querytest.MakeKey("turbine", fmt.Sprintf("%0400d", index)), origin, row.NamedField{Name: "power", Value: row.IntValue(1)})
 			}
@@ -152,9 +162,107 @@ func TestEachOperationOutlastsAFailureInMidStream(t *testing.T) {
 func TestHeldAnswerIsReplacedAfterAWrite(t *testing.T) {
 	var cluster *querytest.Cluster
 	var written model
-	cluster = startClusterWithCuts(t, 32<<20, func() { writeToEachLog(cluster, written, origin) }, 3_000_000)
+	cluster = startClusterWithCuts(t, 1, 32<<20, func() { writeToEachLog(cluster, written, origin) }, 3_000_000)
 	written = writeLongSeries(cluster)
 	requireCompleteReadings(t, cluster.Services[1], written, makeRequest(t, `log`))
+}
+
+// The answer is longer than what may be held back, but the result of each shard is not.
+func TestWriteToDeliveredShardsDoesNotFailTheAnswer(t *testing.T) {
+	var cluster *querytest.Cluster
+	corrected := writeLongSeries(querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1}))
+	cluster = startClusterWithCuts(t, 12, 2<<20, func() { writeToEachLog(cluster, corrected, origin) }, 6_000_000)
+	request, actual := makeRequest(t, `log`), map[string][]string{}
+	before := writeLongSeries(cluster).listReadings(request)
+	if err := cluster.Services[1].Readings(t.Context(), request, collectReadings(t, actual)); err != nil {
+		t.Fatal(err)
+	}
+	beforeCount, afterCount := 0, 0
+	for series, expected := range corrected.listReadings(request) {
+		if slices.Equal(actual[series], expected) {
+			afterCount++
+		} else if slices.Equal(actual[series], before[series]) {
+			beforeCount++
+		}
+	}
+	if beforeCount == 0 || afterCount == 0 || beforeCount+afterCount != 12 || len(actual) != 12 {
+		t.Errorf("of %d series, %d are from before the write and %d from after it, expected 12 with some of each", len(actual), beforeCount, afterCount)
+	}
+}
+
+// removePartMarks returns the answer as a node of release 0.5.0 sends it, which marks no parts.
+func removePartMarks(call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+	const keepaliveType, prefixBytes = 3, 5
+	body, err := call()
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	answer, err := io.ReadAll(body)
+	var unmarked bytes.Buffer
+	for err == nil && len(answer) > 0 {
+		frameBytes := prefixBytes + binary.LittleEndian.Uint32(answer[1:])
+		if answer[0] != keepaliveType {
+			unmarked.Write(answer[:frameBytes])
+		}
+		answer = answer[frameBytes:]
+	}
+	return io.NopCloser(&unmarked), err
+}
+
+func TestAnswerWithoutPartMarksIsHeldBackWhole(t *testing.T) {
+	var callCount atomic.Int64
+	cluster := querytest.NewCluster(t, interceptCalls(threeNodes, func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+		if callCount.Add(1) > 2 {
+			return removePartMarks(call)
+		}
+		return truncateAnswer(400_000, func() (io.ReadCloser, error) { return removePartMarks(call) })
+	}))
+	for shard := range topology.ShardID(threeNodes.ShardCount) {
+		cluster.SetLeader(shard, 1)
+	}
+	cluster.Services[1].SetMaxHeldBytes(0)
+	requireCompleteReadings(t, cluster.Services[1], writeLongSeries(cluster), makeRequest(t, `log`))
+	waitUntilIdle(t, cluster)
+}
+
+// TestLargeAnswersOutlastRandomCuts cuts the answers of relays and leaves while their cursors are in every state.
+func TestLargeAnswersOutlastRandomCuts(t *testing.T) {
+	for _, options := range []querytest.Options{{NodeCount: 3, ShardCount: 12}, {NodeCount: 20, ShardCount: 40}} {
+		var mutex sync.Mutex
+		random, cutCount := rand.New(rand.NewPCG(1, 0)), 0
+		cluster := querytest.NewCluster(t, interceptCalls(options, func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+			mutex.Lock()
+			byteCount := int64(math.MaxInt64)
+			if cutCount > 0 {
+				cutCount--
+				byteCount = random.Int64N(1 << (17 + random.IntN(5)))
+			}
+			mutex.Unlock()
+			return truncateAnswer(byteCount, call)
+		}))
+		written := model{}
+		for index := range int64(12_000) {
+			key := querytest.MakeKey("turbine", fmt.Sprint("t", index%120))
+			value := row.StringValue(fmt.Appendf(nil, "%0900d", index))
+			written.write(cluster, key, fmt.Sprint("field", index/120), origin, value)
+			written.write(cluster, querytest.MakeKey("turbine", fmt.Sprint("t", index%24)), "log", origin+index, value)
+		}
+		for round := range 8 {
+			service := cluster.Services[round%3]
+			service.SetMaxHeldBytes(round % 2 * 300_000)
+			mutex.Lock()
+			cutCount = 8
+			mutex.Unlock()
+			if round < 4 {
+				requireCompleteReadings(t, service, written, makeRequest(t, `log`))
+				continue
+			}
+			request, actual := makeRequest(t, `{__name__=~"field.*"}`), map[string][]string{}
+			requireEqualResults(t, "Latest", service.Latest(t.Context(), request, collectLatest(t, actual)), actual, written.listReadings(request))
+		}
+		waitUntilIdle(t, cluster)
+	}
 }
 
 func writeToEachLog(cluster *querytest.Cluster, written model, timestamp int64) {
@@ -163,6 +271,7 @@ func writeToEachLog(cluster *querytest.Cluster, written model, timestamp int64) 
 	}
 }
 
+// A limit of 0 for held pages stands for a shard whose result exceeds 32 MiB. The failed node took its snapshot with it, and the client has a part of that.
 func TestResumedAnswerNeverMixesSnapshots(t *testing.T) {
 	for name, change := range map[string]func(*querytest.Cluster){
 		"corrected": func(cluster *querytest.Cluster) { writeToEachLog(cluster, model{}, origin) },
@@ -171,7 +280,7 @@ func TestResumedAnswerNeverMixesSnapshots(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var cluster *querytest.Cluster
-			cluster = startClusterWithCuts(t, 0, func() { change(cluster) }, 3_000_000)
+			cluster = startClusterWithCuts(t, 1, 0, func() { change(cluster) }, 3_000_000)
 			writeLongSeries(cluster)
 			err := cluster.Services[1].Readings(t.Context(), makeRequest(t, `log`), discardReadings)
 			if !errors.Is(err, query.ErrUnavailable) || !strings.Contains(err.Error(), "has changed") {
@@ -189,7 +298,7 @@ func TestSeveralStreamsResumeInOneQuery(t *testing.T) {
 		}
 		return call()
 	}))
-	cluster.Services[0].SetMaxSpooledBytes(0)
+	cluster.Services[0].SetMaxHeldBytes(0)
 	written := writeLongSeries(cluster)
 	for range 10 {
 		cutNodes.Clear()

@@ -8,12 +8,14 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,21 +63,22 @@ type Config struct {
 
 // Service runs queries. It is safe for concurrent use.
 type Service struct {
-	config          Config
-	retryTimeout    time.Duration
-	maxSpooledBytes int
-	memory          memoryBudget
-	pinned          pinnedMemtables
-	results         *resultCache
-	avoided         avoidedNodes
-	leaderless      leaderlessShards
-	sharedAnswers   sharingTable[bool]
-	sharedFrames    sharingTable[byte]
-	metrics         struct {
+	config             Config
+	retryTimeout       time.Duration
+	maxHeldBytes       int
+	memory             memoryBudget
+	pinned             pinnedMemtables
+	results            *resultCache
+	health             healthTable
+	isSearchingLeaders atomic.Bool // searchLeaders is running.
+	sharedAnswers      sharingTable[bool]
+	sharedFrames       sharingTable[byte]
+	metrics            struct {
 		durations     *prometheus.HistogramVec
 		failures      *prometheus.CounterVec
 		refusals      prometheus.Counter // One of failures.
 		retries       prometheus.Counter
+		streamedParts prometheus.Counter
 		sharedAnswers prometheus.Counter
 	}
 }
@@ -83,7 +86,7 @@ type Service struct {
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
 	s := &Service{config: config, retryTimeout: defaultRetryTimeout, memory: memoryBudget{node: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Queries)}}
-	s.maxSpooledBytes = defaultMaxSpooledBytes
+	s.maxHeldBytes = defaultMaxHeldBytes
 	s.memory.longWorkerBytes.Store(initialLongWorkerBytes)
 	config.Queue.SetGate(admission.LongQuery, s.memory.hasSpareMemory)
 	s.results = cache.New[resultKey, *shardResult](config.Memory, cachePartitionCount)
@@ -98,6 +101,9 @@ func NewService(config Config) *Service {
 	s.metrics.refusals = s.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded])
 	s.metrics.retries = factory.NewCounter(prometheus.CounterOpts{
 		Name: "sensorlog_query_retries_total", Help: "Repeated requests for shards that did not answer.",
+	})
+	s.metrics.streamedParts = factory.NewCounter(prometheus.CounterOpts{
+		Name: "sensorlog_query_streamed_parts_total", Help: "Results of shards that were too large to hold back until their end.",
 	})
 	s.metrics.sharedAnswers = factory.NewCounter(prometheus.CounterOpts{
 		Name: "sensorlog_query_shared_answers_total", Help: "Queries of clients and nodes that were answered by one execution with equal ones.",
@@ -148,16 +154,14 @@ var errCancelingGroup = errors.New("the series of a group cancel")
 
 // runGrouped merges the partial groups of all nodes, and then visits them.
 func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
-	p.isRepeatable = true
-	return RepeatAfterNodeFailure(ctx, p.Timeout, func(ctx context.Context) error {
-		startTime := time.Now()
-		if err := s.mergeGroups(ctx, *p, false, visit); !errors.Is(err, errCancelingGroup) {
-			return err
-		}
-		ctx, cancel := limitDuration(ctx, startTime, p.Timeout)
-		defer cancel()
-		return s.mergeGroups(ctx, *p, true, visit)
-	})
+	startTime := time.Now()
+	if err := s.mergeGroups(ctx, *p, false, visit); !errors.Is(err, errCancelingGroup) {
+		return err
+	}
+	timeout := cmp.Or(p.Timeout, DefaultTimeout)
+	ctx, cancel := context.WithDeadlineCause(ctx, startTime.Add(timeout), newTimeoutError(timeout))
+	defer cancel()
+	return s.mergeGroups(ctx, *p, true, visit)
 }
 
 // mergeGroups visits nothing before every node has answered. Prometheus adds the series of a group in one compensated sum, and
@@ -217,14 +221,7 @@ func (s *Service) collectTexts(ctx context.Context, p *plan) ([]string, error) {
 		texts[string(text)] = struct{}{}
 		return reserved.grow(len(text) + entryBytes)
 	}
-	p.isRepeatable = true
-	err := RepeatAfterNodeFailure(ctx, p.Timeout, func(ctx context.Context) error {
-		clear(texts)
-		reserved.release()
-		attempted := *p // run prepares it.
-		return s.run(ctx, &attempted, &pageDecoder{visitText: addText}, nil)
-	})
-	if err != nil {
+	if err := s.run(ctx, p, &pageDecoder{visitText: addText}, nil); err != nil {
 		return nil, err
 	}
 	return slices.Sorted(maps.Keys(texts)), nil

@@ -35,11 +35,15 @@ func (s *Service) ListCurrentShards(request Request) []topology.ShardID {
 	return s.config.Router.ListCurrentShards(request.Selectors)
 }
 
+func newTimeoutError(timeout time.Duration) error {
+	return fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, timeout)
+}
+
 // visitShards runs p on the shards that its selectors need.
 func (s *Service) visitShards(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	expire := func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout)) }
+	expire := func() { cancel(newTimeoutError(p.Timeout)) }
 	defer runqueue.AfterFunc(p.Timeout, expire).Stop()
 	for range maxPlanCount {
 		visited, err := s.planRead(ctx, p)

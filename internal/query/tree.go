@@ -88,6 +88,8 @@ type relayOutput struct {
 	// coordinator.mutex guards the next two fields.
 	answer        header
 	hasSentHeader bool
+	// marked is the part that the last forwarded page belongs to. coordinator.outputSemaphore guards it.
+	marked *cursor
 }
 
 // relayBranch coordinates assigned for another node.
@@ -96,19 +98,12 @@ func (s *Service) relayBranch(ctx context.Context, p *plan, assigned assignment,
 	defer cancel(nil)
 	c := s.newCoordinator(ctx, cancel, p, len(assigned.shards))
 	c.relay = &relayOutput{sink: sink}
-	c.consumePage = func(page []byte, unfinished bool) error {
-		if err := c.sendRelayHeader(); err != nil {
-			return err
-		}
-		return sink.writePage(page, unfinished)
-	}
 	groups := groupTable{memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
 	if p.aggregation.Grouping != nil {
-		decoder := pageDecoder{decoderBuffers: new(decoderBuffers), visitBuckets: func(series *Series, buckets []aggregate.Bucket) error {
+		c.decoder = &pageDecoder{decoderBuffers: new(decoderBuffers), visitBuckets: func(series *Series, buckets []aggregate.Bucket) error {
 			return groups.add(series.Key, series.Name, buckets, p.evaluation.Statistics())
 		}}
-		c.consumePage = func(page []byte, _ bool) error { return decoder.decodePage(page) }
 	}
 	c.dispatchThroughTree(attempt{assignment: assigned})
 	c.tasks.Wait()
@@ -133,6 +128,24 @@ func (e *pageEncoder) newGroupVisitor(needed aggregate.Statistics) BucketsVisito
 		e.setSeries(string(series.Name))
 		return e.appendBuckets(buckets, needed)
 	}
+}
+
+// forwardPage sends a page of part to the relay's parent.
+func (c *coordinator) forwardPage(part *cursor, page []byte, unfinished bool) error {
+	if c.relay.marked != part {
+		if err := c.forwardMark(part, false); err != nil {
+			return err
+		}
+	}
+	return c.relay.sink.writePage(page, unfinished)
+}
+
+func (c *coordinator) forwardMark(part *cursor, isComplete bool) error {
+	if err := c.sendRelayHeader(); err != nil {
+		return err
+	}
+	c.relay.marked = part
+	return c.relay.sink.markPart(part.shards, isComplete)
 }
 
 // sendRelayHeader sends the header, once.

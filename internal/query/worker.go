@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
@@ -34,6 +35,7 @@ type worker struct {
 	encoder     pageEncoder
 	output      seriesLock
 
+	task     *shardTask
 	snapshot *store.Snapshot
 	catalog  *catalog.Catalog
 	reader   *store.Reader
@@ -44,7 +46,7 @@ type worker struct {
 }
 
 func newWorker(ctx context.Context, owner *execution) *worker {
-	w := &worker{execution: owner, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{mutex: &owner.outputMutex}}
+	w := &worker{execution: owner, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{semaphore: owner.outputSemaphore}}
 	w.encoder.emit = w.emitPage
 	w.encoder.isPacked = owner.plan.packsPages
 	w.buffers.account = owner.account
@@ -68,6 +70,9 @@ func (w *worker) run() (err error) {
 		}
 		if w.hasEstimate {
 			err = w.measureBuffers()
+		}
+		if err == nil && w.marksParts {
+			err = w.emitPartEnd()
 		}
 		w.releaseTask(task)
 		w.snapshot = nil
@@ -100,6 +105,36 @@ func (w *worker) close(err *error) {
 }
 
 func (w *worker) emitPage(page []byte, unfinished bool) error {
+	return w.writeOutput(unfinished, func() error { return w.writePage(page, unfinished) })
+}
+
+// emitPartEnd sends the last page of the current shard, and marks its part as complete.
+func (w *worker) emitPartEnd() error {
+	page := w.encoder.takePage(false)
+	return w.writeOutput(false, func() error {
+		if len(page) > 0 {
+			if err := w.writePage(page, false); err != nil {
+				return err
+			}
+		}
+		w.markedTask = nil
+		return w.sink.markPart([]topology.ShardID{w.task.shard}, true)
+	})
+}
+
+// writePage requires w.output.
+func (w *worker) writePage(page []byte, unfinished bool) error {
+	if w.marksParts && w.markedTask != w.task {
+		w.markedTask = w.task
+		if err := w.sink.markPart([]topology.ShardID{w.task.shard}, false); err != nil {
+			return err
+		}
+	}
+	return w.sink.writePage(page, unfinished)
+}
+
+// writeOutput runs write, which may block, outside the worker's slice and with w.output. It keeps that lock if unfinished.
+func (w *worker) writeOutput(unfinished bool, write func() error) error {
 	w.pacer.pause()
 	if w.snapshot != nil {
 		w.startPinWatch()
@@ -108,11 +143,10 @@ func (w *worker) emitPage(page []byte, unfinished bool) error {
 		return err
 	}
 	w.startHelpersIfDue()
-	w.output.lock()
-	if w.ctx.Err() != nil {
-		return context.Cause(w.ctx)
+	if err := w.output.lock(w.ctx); err != nil {
+		return err
 	}
-	if err := w.sink.writePage(page, unfinished); err != nil {
+	if err := write(); err != nil {
 		return err
 	}
 	if !unfinished {
@@ -169,6 +203,7 @@ func (w *worker) selectSources(index *catalog.Catalog, visit func(catalog.Select
 }
 
 func (w *worker) processShard(task *shardTask) error {
+	w.task = task
 	w.snapshot = task.snapshot
 	w.catalog = task.snapshot.Catalog()
 	w.reader = w.snapshot.NewReader()
@@ -206,7 +241,7 @@ func (w *worker) processSources(task *shardTask) (err error) {
 func (w *worker) processSource(selection catalog.Selection) (err error) {
 	w.beginSource(selection.Source)
 	// A PromQL expression would take expired readings for missing ones.
-	if w.plan.operation <= operationLatest && w.plan.windows.Count > 0 {
+	if w.plan.operation <= operationLatest && w.plan.isPromQL() {
 		if err = aggregate.CheckReadingsRetained(w.snapshot.Floors(), w.plan.Range); err != nil {
 			return err
 		}

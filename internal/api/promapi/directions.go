@@ -112,28 +112,24 @@ func (l *loader) loadDirections(ctx context.Context, matchers []*labels.Matcher,
 		aggregation.Step = paneMilliseconds * int64(time.Millisecond)
 		aggregation.Offset = (windows.FirstEnd + 1 - rollup.BucketStart(windows.FirstEnd+1, paneMilliseconds)) * int64(time.Millisecond)
 	}
-	var output seriesCollector
+	output := seriesCollector{loader: l, matchers: matchers, stepCount: windows.Count}
 	var panes [][]directionPane // By the index in output.series.
-	err = query.RepeatAfterNodeFailure(ctx, request.Timeout, func(ctx context.Context) error {
-		_ = l.memory.Grow(-output.chargedBytes) // The read reports a limit that is still exceeded.
-		output, panes = seriesCollector{loader: l, matchers: matchers, stepCount: windows.Count}, nil
-		return l.service.Aggregate(ctx, request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
-			if _, err := output.reservePoints(series, len(buckets)); err != nil {
-				return err
+	err = l.service.Aggregate(ctx, request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
+		if _, err := output.reservePoints(series, len(buckets)); err != nil {
+			return err
+		}
+		if len(panes) < len(output.series) {
+			panes = append(panes, nil)
+		}
+		for index := range buckets {
+			bucket := &buckets[index]
+			pane := directionPane{windows.FirstEnd, directionSum{bucket.SineSum, bucket.CosineSum, bucket.Count}}
+			if windows.Count > 1 {
+				pane.end = aggregate.TruncateTimestamp(bucket.Start) + paneMilliseconds - 1
 			}
-			if len(panes) < len(output.series) {
-				panes = append(panes, nil)
-			}
-			for index := range buckets {
-				bucket := &buckets[index]
-				pane := directionPane{windows.FirstEnd, directionSum{bucket.SineSum, bucket.CosineSum, bucket.Count}}
-				if windows.Count > 1 {
-					pane.end = aggregate.TruncateTimestamp(bucket.Start) + paneMilliseconds - 1
-				}
-				panes[len(panes)-1] = append(panes[len(panes)-1], pane)
-			}
-			return nil
-		})
+			panes[len(panes)-1] = append(panes[len(panes)-1], pane)
+		}
+		return nil
 	})
 	for index := 0; index < len(panes) && err == nil; index++ {
 		series := &output.series[index]

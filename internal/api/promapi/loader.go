@@ -56,12 +56,8 @@ func (l *loader) chargeSamples(count int) error {
 
 // loadSeries returns the result of windows for each series.
 func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, windows aggregate.Windows) ([]promql.Series, error) {
-	var output seriesCollector
-	err := query.RepeatAfterNodeFailure(ctx, l.template.Timeout, func(ctx context.Context) error {
-		_ = l.memory.Grow(-output.chargedBytes) // The read reports a limit that is still exceeded.
-		output = seriesCollector{loader: l, matchers: matchers, stepCount: windows.Count}
-		return l.collectSeries(ctx, matchers, windows, &output)
-	})
+	output := seriesCollector{loader: l, matchers: matchers, stepCount: windows.Count}
+	err := l.collectSeries(ctx, matchers, windows, &output)
 	return output.sortSeries(), err
 }
 
@@ -145,11 +141,10 @@ type aggregator struct {
 // seriesCollector gathers the chunks of one result.
 type seriesCollector struct {
 	*loader
-	matchers     []*labels.Matcher
-	stepCount    int
-	series       []promql.Series
-	ordinal      int
-	chargedBytes int
+	matchers  []*labels.Matcher
+	stepCount int
+	series    []promql.Series
+	ordinal   int
 	// prepaidBytes is what the current series was charged for points that it does not have yet.
 	prepaidBytes int
 
@@ -201,7 +196,6 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 	c.sampleCount.Add(int64(addedSamples))
 	points := &c.series[len(c.series)-1].Floats
 	*points = slices.Grow(*points, pointCount)
-	c.chargedBytes += addedBytes
 	return points, c.memory.Grow(addedBytes)
 }
 
