@@ -18,10 +18,13 @@ type memoryBudget struct {
 	longWorkerBytes atomic.Int64
 }
 
-// readUsedBytes returns what results must reckon with. Buffers count only up to half of the limit, so a lone query can always have its share.
+// readUsedBytes returns what results must reckon with. Buffers count only up to 3/8 of the limit, so a lone query can always have its half.
 func (b *memoryBudget) readUsedBytes() int64 {
-	return b.node.UsedBytes(memory.Queries) - max(0, b.bufferBytes.Load()-b.limitBytes/2)
+	return b.node.UsedBytes(memory.Queries) - max(0, b.bufferBytes.Load()-b.limitBytes*3/8)
 }
+
+// getLargeLimitBytes returns the limit for all but small results. Those get the last eighth, so that a dashboard works beside large queries.
+func (b *memoryBudget) getLargeLimitBytes() int64 { return b.limitBytes - b.limitBytes/8 }
 
 // addBytes records growth or shrinkage, and returns the used bytes.
 func (b *memoryBudget) addBytes(growthBytes int64) int64 {
@@ -35,8 +38,8 @@ type reservation struct {
 	bytes  int64
 }
 
-// unreservedBytes is what a reservation may hold while the budget is exhausted, so that small queries always run.
-const unreservedBytes = 256 << 10
+// smallResultBytes is the size up to which a reservation may use the part of the budget above getLargeLimitBytes.
+const smallResultBytes = 256 << 10
 
 // grow records an allocation, and reports whether it is past a limit.
 func (r *reservation) grow(bytes int) error {
@@ -44,13 +47,12 @@ func (r *reservation) grow(bytes int) error {
 		return nil
 	}
 	r.bytes += int64(bytes)
+	isSmall := r.bytes <= smallResultBytes
 	switch usedBytes, limitBytes := r.budget.addBytes(int64(bytes)), r.budget.limitBytes; {
-	case r.bytes <= unreservedBytes:
-		return nil
-	case r.bytes > limitBytes/2:
+	case !isSmall && r.bytes > limitBytes/2:
 		return fmt.Errorf("%w: the result needs more than the memory limit of %d bytes per query; use a longer step, a shorter range or fewer groups, or raise --memory-limit",
 			ErrLimit, limitBytes/2)
-	case usedBytes > limitBytes:
+	case usedBytes > limitBytes || !isSmall && usedBytes > r.budget.getLargeLimitBytes():
 		return fmt.Errorf("%w: the memory limit of %d bytes for all queries of a node is reached", ErrOverloaded, limitBytes)
 	}
 	return nil

@@ -105,7 +105,7 @@ func (e *execution) checkPins() {
 			interrupt()
 		}
 	}
-	if len(held) > 0 && usedBytes > limitBytes {
+	if len(held) > 0 && usedBytes > e.service.memory.getLargeLimitBytes() {
 		e.cancel(fmt.Errorf("%w: the memory limit of %d bytes for all queries of a node is reached, and this one holds %d flushed memtables",
 			ErrOverloaded, limitBytes, len(held)))
 	}

@@ -248,6 +248,26 @@ func TestLimitsAreNamed(t *testing.T) {
 	}), context.Canceled, "")
 }
 
+func TestSmallResultsRunBesideLargeOnesWithinTheMemoryShare(t *testing.T) {
+	const shareBytes, smallBytes, largeBytes = 8 << 20, 200 << 10, 1 << 20
+	service := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, MemoryBytes: shareBytes}).Services[0]
+	countAdmitted := func(resultBytes int) (admittedCount int) {
+		for range 100 {
+			reservation := service.NewReservation()
+			if err := reservation.Grow(resultBytes); err == nil {
+				admittedCount++
+				t.Cleanup(reservation.Release)
+			} else if reservation.Release(); !errors.Is(err, query.ErrOverloaded) {
+				t.Fatalf("Grow(%d) returned %v, expected ErrOverloaded", resultBytes, err)
+			}
+		}
+		return admittedCount
+	}
+	if largeCount, smallCount := countAdmitted(largeBytes), countAdmitted(smallBytes); largeCount != 7 || smallCount != 5 {
+		t.Errorf("%d large and %d small results were admitted, expected 7 and 5, which fill the share", largeCount, smallCount)
+	}
+}
+
 func TestFullMemoryRefusesLargeQueriesAndServesSmallOnes(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
 	written, request := writeLongSeries(cluster), makeRequest(t, `log`)
