@@ -80,7 +80,7 @@ func (s *stream) holdPage(part *cursor, page []byte, unfinished bool) bool {
 // streamPage delivers a page of an incomplete part, after those that the part holds.
 func (s *stream) streamPage(part *cursor, page []byte, unfinished bool) error {
 	if !part.isStreaming && s.relay == nil {
-		s.service.metrics.streamedParts.Inc()
+		s.service.streamedPartCount.Add(1)
 		if s.isComparable(part) {
 			part.filter = newPrefixFilter(s.decoder)
 		}

@@ -35,3 +35,5 @@ func (s *Service) CountResources() [4]int64 {
 }
 
 const PinCheckInterval = pinCheckInterval
+
+func (s *Service) CountStreamedParts() int64 { return s.streamedPartCount.Load() }

@@ -71,6 +71,7 @@ type Service struct {
 	results            *resultCache
 	health             healthTable
 	isSearchingLeaders atomic.Bool // searchLeaders is running.
+	streamedPartCount  atomic.Int64
 	sharedAnswers      sharingTable[bool]
 	sharedFrames       sharingTable[byte]
 	metrics            struct {
@@ -78,7 +79,6 @@ type Service struct {
 		failures      *prometheus.CounterVec
 		refusals      prometheus.Counter // One of failures.
 		retries       prometheus.Counter
-		streamedParts prometheus.Counter
 		sharedAnswers prometheus.Counter
 	}
 }
@@ -102,9 +102,9 @@ func NewService(config Config) *Service {
 	s.metrics.retries = factory.NewCounter(prometheus.CounterOpts{
 		Name: "sensorlog_query_retries_total", Help: "Repeated requests for shards that did not answer.",
 	})
-	s.metrics.streamedParts = factory.NewCounter(prometheus.CounterOpts{
+	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "sensorlog_query_streamed_parts_total", Help: "Results of shards that were too large to hold back until their end.",
-	})
+	}, func() float64 { return float64(s.streamedPartCount.Load()) })
 	s.metrics.sharedAnswers = factory.NewCounter(prometheus.CounterOpts{
 		Name: "sensorlog_query_shared_answers_total", Help: "Queries of clients and nodes that were answered by one execution with equal ones.",
 	})
