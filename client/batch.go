@@ -16,13 +16,13 @@ import (
 // Source is a bucket, a measurement and a tag set. It is immutable; create it once and reuse it.
 type Source struct{ key []byte }
 
-// NewSource returns a source. An empty bucket is the default bucket.
+// NewSource returns a source. An empty bucket is the default bucket, and "wind/autogen" is the bucket "wind".
 func NewSource(bucket, measurement string, tags map[string]string) (Source, error) {
 	if measurement == "" {
 		return Source{}, errors.New("the measurement is empty")
 	}
 	labels := []row.Label{{Name: row.MeasurementLabel, Value: measurement}}
-	if bucket != "" && bucket != row.DefaultBucket {
+	if bucket = row.NormalizeBucket(bucket); bucket != "" {
 		labels = append(labels, row.Label{Name: row.BucketLabel, Value: bucket})
 	}
 	for name, value := range tags {

@@ -33,6 +33,8 @@ type binaryPart struct {
 	isFinished bool
 	// needsNames means that NameChecksum covers refused rows. Only the client knows their names.
 	needsNames bool
+	// isRenamed means that the bucket of some row was normalized, so the client's name checksums would not match its IDs.
+	isRenamed bool
 }
 
 // WriteBinary writes a binarywrite.Request and returns its encoded results. After
@@ -82,7 +84,7 @@ func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 		return b.retainCanceledTurbines(decoded.UnroutedRows)
 	}
 	b.key.MaxTimestamp = decoded.MaxTimestamp
-	b.setContent(Binary, 0, decoded.Fingerprint)
+	b.setContent(Binary, 0, decoded.Fingerprint, nil)
 	commands, err := b.allocateBuffer(len(body) + len(decoded.Parts)*row.BatchHeaderBytes)
 	if err != nil {
 		return err
@@ -105,11 +107,17 @@ func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 			Key: part.DeriveBatchKey(b.key), HasID: true, HasNamedRows: summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch,
 			HasCompleteOmissions: true,
 		}
-		commands = append(row.AppendBatchHeader(commands, header), part.Rows...)
+		commands = row.AppendBatchHeader(commands, header)
+		var isRenamed bool
+		if summary.NamedRowCount > 0 {
+			commands, isRenamed = appendNormalizedRows(commands, part.Rows, b.writer.layout)
+		} else {
+			commands = append(commands, part.Rows...)
+		}
 		b.binaryParts = append(b.binaryParts, binaryPart{
 			Part: replica.Part{Shard: part.Shard, Command: slices.Clip(commands[start:]), NameChecksum: part.NameChecksum}, summary: summary,
 			route:     sharding.Route{Destination: part.Destination, Epoch: part.Epoch},
-			omissions: row.Omissions{Fingerprints: unroutedRows, RequiredFloor: math.MinInt64},
+			omissions: row.Omissions{Fingerprints: unroutedRows, RequiredFloor: math.MinInt64}, isRenamed: isRenamed,
 		})
 		b.requireNameChecksum(&b.binaryParts[len(b.binaryParts)-1])
 		if summary.RowCount == 0 {

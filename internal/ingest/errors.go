@@ -14,8 +14,7 @@ type ErrorClass uint8
 
 // The classes.
 const (
-	// Invalid: the request is malformed and nothing was written, or Error.Lines are
-	// invalid and every other line is persisted.
+	// Invalid: the request is malformed, or Error.Lines are invalid. Nothing was written unless Error.IsPartial is set.
 	Invalid      ErrorClass = iota
 	TooLarge                // Nothing was written.
 	Unsupported             // Nothing was written.
@@ -34,6 +33,8 @@ type Error struct {
 	Class   ErrorClass
 	Message string
 	Lines   []InvalidLine // At most MaxReportedLines, ascending.
+	// IsPartial means that every line but the invalid ones is persisted.
+	IsPartial bool
 }
 
 func (e *Error) Error() string { return e.Message }

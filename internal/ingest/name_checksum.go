@@ -83,6 +83,8 @@ func (b *batch) restrictIDs(part *binaryPart, result *binarywrite.Result) {
 	switch {
 	case part.needsNames && part.Outcome == replica.Rejected:
 		result.Outcome = binarywrite.NeedsNames
+	case part.isRenamed:
+		result.Resolution = nil
 	case len(result.Resolution) > 0 && !b.binaryRequest.HasNameChecksums:
 		result.Resolution = nil
 		result.Reason = cmp.Or(result.Reason, binarywrite.ReasonNameChecksums)

@@ -119,7 +119,7 @@ func (p *lineParser) parseSource(start int) (end int, problem lineProblem) {
 	if text.byteAt(position) != ' ' {
 		return 0, lineProblem{cause: causeSyntax, err: errNoFields}
 	}
-	p.key, problem = p.batch.appendSourceKey(p.key[:0], p.tags)
+	p.key, problem = appendSourceKey(p.key[:0], p.batch.bucket, p.tags)
 	return position, problem
 }
 
@@ -127,10 +127,9 @@ func isReservedLabel(name []byte) bool {
 	return string(name) == row.FieldLabel || string(name) == row.MeasurementLabel || string(name) == row.BucketLabel
 }
 
-// appendSourceKey appends the canonical key of the batch's bucket and tags, which it reorders.
-func (b *batch) appendSourceKey(key []byte, tags []tag) ([]byte, lineProblem) {
+// appendSourceKey appends the canonical key of bucket and tags, which it reorders.
+func appendSourceKey(key, bucket []byte, tags []tag) ([]byte, lineProblem) {
 	slices.SortFunc(tags, func(first, second tag) int { return bytes.Compare(first.name, second.name) })
-	bucket := b.bucket
 	for _, current := range tags {
 		if len(bucket) > 0 && bytes.Compare(bucketLabel, current.name) < 0 {
 			key = row.AppendLabel(key, bucketLabel, bucket)

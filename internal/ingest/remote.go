@@ -3,6 +3,7 @@ package ingest
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -27,6 +28,7 @@ const (
 var (
 	errProtobuf           = newError(Invalid, "the request body is not a valid remote write 1.0 message")
 	errMetricName         = errors.New("expected exactly one non-empty __name__ label")
+	errBucketLabel        = fmt.Errorf("expected at most one _bucket label, of at most %d bytes", MaxBucketBytes)
 	timestampRangeProblem = &lineProblem{cause: causeTimestamp, err: errTimestampRange}
 	errNativeHistogram    = errors.New("native histograms are not supported")
 )
@@ -35,7 +37,7 @@ var (
 // and exemplars. InvalidLine.Line is the ordinal of a series.
 func (w *Writer) WriteRemote(request *Request) error {
 	return w.handleRequest(RemoteWrite, request, func(b *batch, body []byte) error {
-		return b.writeParsedRows(RemoteWrite, time.Millisecond, body, func() error {
+		return b.writeParsedRows(request, RemoteWrite, time.Millisecond, body, func() error {
 			parser := remoteParser{batch: b, namespace: newNamespace(RemoteWrite, b.bucket)}
 			return parser.parseRequest(body)
 		})
@@ -205,9 +207,11 @@ func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, sourc
 }
 
 // parseLabels sets key and name. As in Prometheus, a label with an empty value is absent.
+// A rule writes the labels of a query result back, so those of a measurement and a bucket keep their meaning.
 func (p *remoteParser) parseLabels(encoded []byte) (problem lineProblem, err error) {
 	p.tags = p.tags[:0]
 	p.name = nil
+	bucket, hasBucket := p.batch.bucket, false
 	for series := (messageReader{rest: encoded}); series.next(); {
 		if !series.isField(seriesLabelField, protowire.BytesType) {
 			continue
@@ -221,8 +225,10 @@ func (p *remoteParser) parseLabels(encoded []byte) (problem lineProblem, err err
 			p.name = label.value
 		case string(label.name) == row.FieldLabel:
 			return lineProblem{cause: causeName, err: errMetricName}, nil
-		case isReservedLabel(label.name):
-			return lineProblem{cause: causeName, subject: label.name, err: errReservedTag}, nil
+		case string(label.name) == row.BucketLabel && (hasBucket || len(label.value) > MaxBucketBytes):
+			return lineProblem{cause: causeName, err: errBucketLabel}, nil
+		case string(label.name) == row.BucketLabel:
+			bucket, hasBucket = row.NormalizeBucket(label.value), true
 		case len(p.tags) > row.MaxKeyBytes:
 			return lineProblem{cause: causeLimit, err: errSourceSize}, nil
 		default:
@@ -235,7 +241,7 @@ func (p *remoteParser) parseLabels(encoded []byte) (problem lineProblem, err err
 	if invalid := row.ValidateFieldName(p.name); invalid != nil {
 		problem = lineProblem{cause: causeName, err: invalid}
 	} else {
-		p.key, problem = p.batch.appendSourceKey(p.key[:0], p.tags)
+		p.key, problem = appendSourceKey(p.key[:0], bucket, p.tags)
 	}
 	return problem, nil
 }

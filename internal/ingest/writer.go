@@ -141,11 +141,13 @@ type Request struct {
 	Body          io.Reader
 	ContentLength int64         // The size of Body, or -1 if unknown.
 	Encoding      string        // The lower-case Content-Encoding.
-	Bucket        string        // Empty or "default" for none.
+	Bucket        string        // As sent; see row.NormalizeBucket.
 	Precision     time.Duration // The unit of line protocol timestamps; 0 means nanoseconds.
 	BatchID       string        // The Idempotency-Key; empty for none.
 	Client        string        // The sender's address, for the list of rejected lines.
 	AccessDelay   time.Duration // The time that the check of its token took, which counts against its timeout.
+	// RefusesPartialWrite means that no line is submitted if this node finds one invalid.
+	RefusesPartialWrite bool
 	// IsFromEarlierSpool means that a binary request has binarywrite.EarlierSpoolHeader.
 	IsFromEarlierSpool bool
 }
@@ -158,7 +160,7 @@ func (w *Writer) WriteLines(request *Request) error {
 		parser.precision = cmp.Or(request.Precision, time.Nanosecond)
 		now := time.Now().UnixNano()
 		parser.defaultTimestamp = now - now%int64(max(parser.precision, 1))
-		return b.writeParsedRows(LineProtocol, parser.precision, body, func() error {
+		return b.writeParsedRows(request, LineProtocol, parser.precision, body, func() error {
 			b.hasTextLines = true
 			b.spellingBytes = len(body)
 			return parser.parseLines(padText(body))
@@ -195,7 +197,7 @@ func (w *Writer) runRequest(protocol Protocol, request *Request, write func(b *b
 	}
 	if err == nil {
 		w.metrics.countWritten(protocol, b)
-		invalid := b.reportRejections(request)
+		invalid := b.reportRejections(request, true)
 		if protocol != Binary { // Binary results name their rows.
 			err = invalid
 		}
@@ -210,10 +212,7 @@ func (b *batch) beginRequest(request *Request) error {
 	if len(request.Bucket) > MaxBucketBytes || !utf8.ValidString(request.Bucket) {
 		return newError(Invalid, "the bucket name must be valid UTF-8 of at most %d bytes", MaxBucketBytes)
 	}
-	b.bucket = b.bucket[:0]
-	if request.Bucket != row.DefaultBucket {
-		b.bucket = append(b.bucket, request.Bucket...)
-	}
+	b.bucket = append(b.bucket[:0], row.NormalizeBucket(request.Bucket)...)
 	b.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
 	b.hasID = request.BatchID != ""
 	if b.hasID {
@@ -230,21 +229,29 @@ func (b *batch) beginRequest(request *Request) error {
 }
 
 // setContent derives key.Content from the batch ID and all that determines the readings.
-func (b *batch) setContent(protocol Protocol, precision time.Duration, fingerprint uint64) {
+func (b *batch) setContent(protocol Protocol, precision time.Duration, fingerprint uint64, bucket []byte) {
 	identity := make([]byte, 0, 32+MaxBucketBytes)
 	for _, number := range [...]uint64{b.key.ID, uint64(protocol), uint64(precision), fingerprint} {
 		identity = binary.LittleEndian.AppendUint64(identity, number)
 	}
-	b.key.Content = xxh3.Hash(append(identity, b.bucket...))
+	b.key.Content = xxh3.Hash(append(identity, bucket...))
 }
 
 // writeParsedRows calls parse, which stages the rows of body, and writes them.
-func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body []byte, parse func() error) error {
+func (b *batch) writeParsedRows(request *Request, protocol Protocol, precision time.Duration, body []byte, parse func() error) (err error) {
 	if b.hasID {
-		b.setContent(protocol, precision, xxh3.Hash(body))
+		fingerprint := xxh3.Hash(body)
+		var bucket []byte
+		bucket, err = b.parseIdentifiedRows(request.Bucket, body, parse)
+		b.setContent(protocol, precision, fingerprint, bucket)
+	} else {
+		err = b.parseRows(body, parse)
 	}
-	if err := b.parseRows(body, parse); err != nil {
+	if err != nil {
 		return err
+	}
+	if request.RefusesPartialWrite && b.invalidCount > 0 {
+		return b.reportRejections(request, false)
 	}
 	b.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.
 	if err := b.splitRows(); err != nil {
@@ -256,15 +263,20 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 	return b.submitParts()
 }
 
-// reportRejections returns the error of a request whose valid lines are persisted.
-func (b *batch) reportRejections(request *Request) error {
+// reportRejections returns the error of a request with invalid lines. isStored means that its valid lines are persisted.
+func (b *batch) reportRejections(request *Request, isStored bool) error {
 	if b.invalidCount == 0 {
 		return nil
 	}
 	lines := b.invalidLines
 	b.writer.rejectionLog.addLines(request, lines)
+	if !isStored {
+		message := fmt.Sprintf("%d invalid lines; nothing was stored, because accept_partial is false; line %d: %s",
+			b.invalidCount, lines[0].Line, lines[0].Message)
+		return &Error{Class: Invalid, Message: message, Lines: lines}
+	}
 	// InfluxDB clients recognize the first two words, and do not send the batch again.
 	message := fmt.Sprintf("partial write: %d invalid lines, all others are stored; line %d: %s",
 		b.invalidCount, lines[0].Line, lines[0].Message)
-	return &Error{Class: Invalid, Message: message, Lines: lines}
+	return &Error{Class: Invalid, Message: message, Lines: lines, IsPartial: true}
 }

@@ -8,6 +8,7 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,7 @@ import (
 )
 
 func registerWriteRoutes(routes *routeTable, writer *ingest.Writer) {
-	for _, path := range []string{"/write", "/api/v2/write", "/api/v3/write_lp"} {
+	for _, path := range []string{"/write", "/api/v2/write", influx3WritePath} {
 		routes.add("POST "+path, roleWrite, newWriteHandler(writer.WriteLines))
 	}
 	routes.add("POST /api/v1/write", roleWrite, newRemoteWriteHandler(writer))
@@ -46,9 +47,10 @@ var writePrecisions = map[string]time.Duration{
 
 // writeParameters are the query parameters that all write endpoints share.
 type writeParameters struct {
-	path, query string
-	bucket      string
-	precision   time.Duration
+	path, query         string
+	bucket              string
+	precision           time.Duration
+	refusesPartialWrite bool
 }
 
 // writeParser parses the requests of one route. Writers repeat their query string, so it keeps the last one's parameters.
@@ -66,16 +68,24 @@ func (p *writeParser) parseParameters(target *url.URL) (*writeParameters, error)
 		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("the query string is invalid: %v", err)}
 	}
 	precisionName := parameters.Get("precision")
-	if precisionName == "" && target.Path == "/api/v3/write_lp" {
+	if precisionName == "" && target.Path == influx3WritePath {
 		precisionName = "auto"
 	}
 	precision, known := writePrecisions[precisionName]
 	if !known {
 		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("precision is %.32q, expected ns, us, ms, s, m, h or auto", precisionName)}
 	}
+	acceptsPartialWrite, err := strconv.ParseBool(cmp.Or(parameters.Get("accept_partial"), "true"))
+	if err != nil {
+		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("accept_partial is %.32q, expected true or false", parameters.Get("accept_partial"))}
+	}
+	bucket, database := parameters.Get("bucket"), parameters.Get("db")
+	if bucket != "" && database != "" && row.NormalizeBucket(bucket) != row.NormalizeBucket(database) {
+		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("bucket is %.64q and db is %.64q, expected one of them", bucket, database)}
+	}
 	parsed := &writeParameters{
-		path: target.Path, query: target.RawQuery, precision: precision,
-		bucket: row.FormatBucket(cmp.Or(parameters.Get("bucket"), parameters.Get("db")), parameters.Get("rp")),
+		path: target.Path, query: target.RawQuery, precision: precision, refusesPartialWrite: !acceptsPartialWrite,
+		bucket: row.FormatBucket(cmp.Or(bucket, database), parameters.Get("rp")),
 	}
 	p.last.Store(parsed)
 	return parsed, nil
@@ -99,6 +109,8 @@ func (p *writeParser) parseRequest(request *http.Request) (*ingest.Request, erro
 		BatchID:       cmp.Or(batchIDs...),
 		Client:        request.RemoteAddr,
 		AccessDelay:   getAccessDelay(request),
+
+		RefusesPartialWrite: parameters.refusesPartialWrite,
 	}, nil
 }
 
@@ -175,6 +187,7 @@ type writeErrorBody struct {
 	Message      string               `json:"message"`
 	Outcome      string               `json:"outcome,omitempty"`
 	InvalidLines []ingest.InvalidLine `json:"invalid_lines,omitempty"`
+	Data         any                  `json:"data,omitempty"` // The invalid lines in the form of InfluxDB 3.
 }
 
 // discardBufferBytes makes a refusal take a few system calls; io.Discard alone reads 8 KiB at a time.
@@ -200,6 +213,9 @@ func sendWriteError(response http.ResponseWriter, request *http.Request, err err
 	body := writeErrorBody{Error: failure.Message, Code: mapping.code, Message: failure.Message, InvalidLines: failure.Lines}
 	if mapping.status == http.StatusServiceUnavailable {
 		body.Outcome = failure.Class.String()
+	}
+	if len(failure.Lines) > 0 && request.URL.Path == influx3WritePath {
+		body.Error, body.Data = describeInflux3Lines(failure)
 	}
 	writeJSON(response, mapping.status, body)
 }

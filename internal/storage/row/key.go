@@ -2,7 +2,6 @@ package row
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,18 +18,6 @@ const (
 	MeasurementLabel = "_measurement"
 	BucketLabel      = "_bucket"
 )
-
-// DefaultBucket is the name of the bucket whose sources have no BucketLabel.
-const DefaultBucket = "default"
-
-// FormatBucket returns the bucket of an InfluxDB 1 database and retention policy, as
-// InfluxDB 2 names it. Either may be empty.
-func FormatBucket(database, retentionPolicy string) string {
-	if retentionPolicy == "" || retentionPolicy == "autogen" {
-		return database
-	}
-	return cmp.Or(database, DefaultBucket) + "/" + retentionPolicy
-}
 
 // ErrMalformed is wrapped by every decoding error of this package.
 var ErrMalformed = errors.New("malformed binary rows")

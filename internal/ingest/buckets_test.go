@@ -1,0 +1,86 @@
+package ingest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+func TestEveryProtocolNormalizesBuckets(t *testing.T) {
+	for bucket, label := range map[string]string{
+		"wind": "_bucket=wind,", "wind/": "_bucket=wind,", "wind/autogen": "_bucket=wind,", "wind/autogen/": "_bucket=wind,",
+		"default/autogen": "", "/autogen": "", "wind/week": "_bucket=wind/week,", "autogen": "_bucket=autogen,",
+	} {
+		engine := &ingesttest.Engine{}
+		writer := newTestWriter(engine)
+		lines := newRequest("m,turbine=t1 line=1 5")
+		lines.Bucket = bucket
+		requireWritten(t, writer, lines)
+		for _, remote := range []*Request{
+			{Body: bytes.NewReader(encodeSeries(t, "__name__", "parameter", "turbine", "t1")), Bucket: bucket},
+			{Body: bytes.NewReader(encodeSeries(t, "__name__", "label", "_bucket", bucket, "turbine", "t1")), Bucket: "other"},
+		} {
+			if err := writer.WriteRemote(remote); err != nil {
+				t.Fatal(err)
+			}
+		}
+		request := buildBinaryRequest(writer)
+		request.HasNameChecksums = true
+		key := row.AppendSourceKey(nil, []row.Label{{Name: row.BucketLabel, Value: bucket}, {Name: "turbine", Value: "t1"}})
+		request.Parts[0].Rows = row.AppendNamedRow(nil, key, 5, row.NamedField{Name: "binary", Value: row.FloatValue(1)})
+		encoded, err := writeBinaryBody(writer, binarywrite.AppendRequest(nil, request))
+		results, _ := binarywrite.DecodeResults(encoded)
+		if err != nil || results[0].Outcome != binarywrite.Committed || (len(results[0].Resolution) > 0) != (row.NormalizeBucket(bucket) == bucket) {
+			t.Fatalf("%s: results = %+v (%v), expected a commit, with IDs only for the client's own names", bucket, results, err)
+		}
+		requireReadings(t, engine, readings{
+			{Series: "line{" + label + "_measurement=m,turbine=t1}", Timestamp: 5}: "1",
+			{Series: "parameter{" + label + "turbine=t1}", Timestamp: 1e6}:         "1",
+			{Series: "label{" + label + "turbine=t1}", Timestamp: 1e6}:             "1",
+			{Series: "binary{" + label + "turbine=t1}", Timestamp: 5}:              "1",
+		})
+	}
+}
+
+// computeReleasedFingerprint returns the fingerprint under which 0.5.0 records line protocol in nanoseconds.
+func computeReleasedFingerprint(id, bucket, body string) uint64 {
+	var identity []byte
+	for _, number := range []uint64{xxh3.HashString(id), 0, uint64(time.Nanosecond), xxh3.HashString(body)} {
+		identity = binary.LittleEndian.AppendUint64(identity, number)
+	}
+	return xxh3.Hash(append(identity, bucket...))
+}
+
+func TestRetryHasTheFingerprintOfTheBucketAsSent(t *testing.T) {
+	var withoutShardKey string
+	for index := range 20 {
+		withoutShardKey += fmt.Sprintf("m,mast=%d v=1 1\n", index)
+	}
+	// Rows without a shard key change their shard, which would take them for a duplicate under the earlier fingerprint.
+	for body, expectedBucket := range map[string]string{"m,turbine=t1 v=1 1": "wind/autogen", withoutShardKey: "wind"} {
+		var fingerprints []uint64
+		writer := newTestWriter(&ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
+			header, _, _ := row.ParseBatch(part.Command)
+			fingerprints = append(fingerprints, header.Key.Content)
+			apply()
+		}})
+		for range 2 { // The second attempt finds its sources in the cache.
+			request := newRequestWithID("id", body)
+			request.Bucket = "wind/autogen"
+			requireWritten(t, writer, request)
+		}
+		if expected := []uint64{computeReleasedFingerprint("id", expectedBucket, body)}; !slices.Equal(slices.Compact(fingerprints), expected) {
+			t.Errorf("%.20q: fingerprints = %x, expected %x, that of the bucket %s", body, fingerprints, expected, expectedBucket)
+		}
+	}
+}
