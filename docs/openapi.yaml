@@ -401,6 +401,7 @@ paths:
         - {name: readings, in: query, schema: {type: string}, description: "Retention period of readings"}
         - {name: rollups, in: query, schema: {type: string}, description: "Retention period of rollups"}
         - {name: directions, in: query, schema: {type: array, items: {type: string}}, description: "Selectors of the series whose circular means outlast their readings, or none"}
+        - {$ref: "#/components/parameters/precondition"}
         - {$ref: "#/components/parameters/confirm"}
       responses:
         "200": {description: The policies and whether they were applied, content: {application/json: {}}}
@@ -439,8 +440,16 @@ paths:
       responses:
         "200": {description: Also without a majority, content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/precondition:
+    get:
+      summary: The precondition for one change of retention, tokens or a node's state
+      x-roles: [admin]
+      responses:
+        "200": {description: "`precondition`, which is empty until every node runs a release after 0.5.0", content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{name}/drain:
     parameters:
+      - {$ref: "#/components/parameters/precondition"}
       - {$ref: "#/components/parameters/node"}
     post:
       summary: Move all replicas off a node
@@ -451,6 +460,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{name}/remove:
     parameters:
+      - {$ref: "#/components/parameters/precondition"}
       - {$ref: "#/components/parameters/node"}
     post:
       summary: Drain a node and delete it from the cluster
@@ -461,6 +471,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{name}/activate:
     parameters:
+      - {$ref: "#/components/parameters/precondition"}
       - {$ref: "#/components/parameters/node"}
     post:
       summary: Cancel a drain
@@ -668,6 +679,7 @@ components:
     expression: {name: query, in: query, required: true, schema: {type: string}, description: "A PromQL expression"}
     limit: {name: limit, in: query, schema: {type: integer}, description: "Maximum number of results"}
     lookbackDelta: {name: lookback_delta, in: query, schema: {type: string}, description: "How far a plain selector looks back. Default: 5m"}
+    precondition: {name: precondition, in: query, schema: {type: string}, description: "From GET /api/v1/precondition. The change then applies at most once, and not after a later change of its subject"}
     confirm: {name: confirm, in: query, schema: {type: boolean, default: false}, description: "Without it, the response only describes the effect"}
     node: {name: name, in: path, required: true, schema: {type: string}, description: "Node name"}
     shard: {name: id, in: path, required: true, schema: {type: integer}, description: "Shard ID"}

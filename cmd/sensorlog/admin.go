@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -16,7 +17,12 @@ const statusTimeout = 10 * time.Second
 
 // callAdmin sends a request without a body, and decodes the JSON reply into result.
 func (f clientFlags) callAdmin(ctx context.Context, method, path string, timeout time.Duration, result any) error {
-	body, err := f.sendRequest(ctx, method, path, nil, timeout)
+	return f.exchangeJSON(ctx, method, path, nil, timeout, result)
+}
+
+// exchangeJSON sends form, which may be nil, and decodes the JSON reply into result.
+func (f clientFlags) exchangeJSON(ctx context.Context, method, path string, form url.Values, timeout time.Duration, result any) error {
+	body, err := f.sendRequest(ctx, method, path, form, timeout)
 	if err != nil {
 		return err
 	}

@@ -16,9 +16,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
-// operationTimeout bounds a request that changes the cluster, on one node.
-const operationTimeout = time.Minute
-
 type nodeCommand struct {
 	List          nodeListCommand          `cmd:"" help:"List the nodes."`
 	Drain         nodeDrainCommand         `cmd:"" help:"Move all replicas off a node. It stays a member and keeps serving clients."`
@@ -48,15 +45,12 @@ func (f nodeFlags) post(ctx context.Context, action string, result any) error {
 	return f.callAdmin(ctx, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(f.Node)+"/"+action, operationTimeout, result)
 }
 
-// changeState returns the version of a cluster map that has the change, or zero from a release before 0.5.0.
-// It leaves f.URL in the order that the probes have chosen.
+// changeState returns the version of a cluster map that has the change.
 func (f *nodeFlags) changeState(ctx context.Context, action string) (mapVersion uint64, err error) {
-	prepared := nodeFlags{f.prepareMetadataChange(ctx), f.Node}
-	f.URL = prepared.URL
 	var reply struct {
 		MapVersion uint64 `json:"map_version"`
 	}
-	err = prepared.post(ctx, action, &reply)
+	err = f.changeMap(ctx, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(f.Node)+"/"+action, nil, &reply)
 	return reply.MapVersion, err
 }
 

@@ -111,20 +111,6 @@ func TestDeletionIsRepeatedOnlyIfItWasNotSent(t *testing.T) {
 	}
 }
 
-func TestRetentionChangeOfUnknownOutcomeIsNotRepeated(t *testing.T) {
-	var postCount atomic.Int32
-	proxyURL := startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPost && postCount.Add(1) == 1 {
-			response.WriteHeader(http.StatusBadGateway)
-		}
-		_, _ = io.WriteString(response, `{"applied":true}`) // The client reports a failure.
-	})
-	err := (&retentionSetCommand{clientFlags: clientFlags{URL: []string{proxyURL, proxyURL}}, Readings: new("30d")}).Run(t.Context())
-	if err == nil || !strings.Contains(err.Error(), "outcome is unknown") || postCount.Load() != 1 {
-		t.Errorf("actual %v after %d attempts, expected an unknown outcome after 1", err, postCount.Load())
-	}
-}
-
 func TestBackupDefersAURLThatHasStalled(t *testing.T) {
 	stalledContext, endStall := context.WithCancel(t.Context())
 	defer endStall()

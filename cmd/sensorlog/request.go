@@ -33,13 +33,6 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 	client := &http.Client{Transport: transport, Timeout: timeout}
 	var failures error
 	for _, baseURL := range f.URL {
-		// A repetition at a paused node would turn a definite failure into an unknown outcome.
-		if _, wasRejected := errors.AsType[rejectionError](failures); f.isFinal && wasRejected {
-			if err := probeHealth(ctx, f.selectURL(baseURL)); err != nil {
-				failures = errors.Join(failures, err)
-				continue
-			}
-		}
 		var isSent atomic.Bool
 		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isSent.Store(true) }}
 		request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, strings.TrimSuffix(baseURL, "/")+path, strings.NewReader(form.Encode()))
@@ -68,7 +61,7 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 		if f.onUnresponsive != nil && (errors.Is(err, errNodeUnresponsive) || isTimeout(err) || ctx.Err() != nil) {
 			f.onUnresponsive(baseURL)
 		}
-		if _, isRejected := errors.AsType[rejectionError](err); f.isFinal && isSent.Load() && !isRejected {
+		if f.isFinal && isSent.Load() && mayTakeEffect(err) {
 			return nil, fmt.Errorf("%w; the outcome is unknown, because that node may still apply the request", failures)
 		} else if ctx.Err() != nil {
 			break
@@ -90,20 +83,32 @@ func takeDelimitedBody(response *http.Response) (io.ReadCloser, error) {
 	return response.Body, nil
 }
 
-// rejectionError is a node's answer that the request had no effect.
-type rejectionError struct{ error }
+// responseError is a response with another status than 200.
+type responseError struct {
+	message string
+	status  int
+	// isFromNode is false for a proxy's response. isRejected means that the request had no effect.
+	isFromNode, isRejected bool
+}
+
+func (e *responseError) Error() string { return e.message }
+
+// isRefusal reports whether err is a response that every node would give.
+func isRefusal(err error) bool {
+	failure, isResponse := errors.AsType[*responseError](err)
+	return isResponse && failure.status < http.StatusInternalServerError
+}
 
 func readFailure(response *http.Response) error {
 	defer response.Body.Close()
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20)) // The status alone is an answer.
 	var failure struct{ Message, Outcome string }
-	if json.Unmarshal(body, &failure) != nil || failure.Message == "" {
+	isFromNode := json.Unmarshal(body, &failure) == nil && failure.Message != ""
+	if !isFromNode {
 		failure.Message = fmt.Sprintf("%s: %.100q", response.Status, strings.TrimSpace(string(body)))
 	}
-	err := fmt.Errorf("%s: %s", response.Request.URL.Host, failure.Message)
-	// The 503 of a forced recovery, a vouch or a first token whose precondition fails has no outcome field.
-	if failure.Outcome == "rejected" || strings.HasPrefix(failure.Message, "nothing was changed:") {
-		return rejectionError{err}
+	return &responseError{
+		message: response.Request.URL.Host + ": " + failure.Message, status: response.StatusCode, isFromNode: isFromNode,
+		isRejected: failure.Outcome == "rejected" || strings.HasPrefix(failure.Message, "nothing was changed:"),
 	}
-	return err
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -41,10 +40,7 @@ func (c *retentionSetCommand) Run(ctx context.Context) error {
 	var status retention.Status
 	form := buildRemovalForm(c.Confirm, map[string]*string{"readings": c.Readings, "rollups": c.Rollups})
 	form["directions"] = c.Directions
-	flags := c.prepareMetadataChange(ctx)
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	if err := flags.postWatched(ctx, "/api/v1/retention", form, true, &status); err != nil {
+	if err := c.changeMap(ctx, http.MethodPost, "/api/v1/retention", form, &status); err != nil {
 		return err
 	}
 	if !status.Applied {
@@ -89,10 +85,5 @@ func buildRemovalForm(isConfirmed bool, flags map[string]*string) url.Values {
 
 // postForm sends form, and decodes the JSON reply into result.
 func (f clientFlags) postForm(ctx context.Context, path string, form url.Values, timeout time.Duration, result any) error {
-	body, err := f.sendRequest(ctx, http.MethodPost, path, form, timeout)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	return json.NewDecoder(body).Decode(result)
+	return f.exchangeJSON(ctx, http.MethodPost, path, form, timeout, result)
 }

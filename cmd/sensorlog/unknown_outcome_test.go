@@ -85,7 +85,7 @@ func TestChangeIsNotSentToAPartitionedNode(t *testing.T) {
 			if isPost {
 				postCounts[index].Add(1)
 			}
-			if request.URL.Path == "/ready" || isPartitioned && (isPost || request.URL.Path == tokensPath) {
+			if request.URL.Path == "/ready" || isPartitioned && (isPost || request.URL.Path == tokensPath || request.URL.Path == "/api/v1/precondition") {
 				response.WriteHeader(http.StatusServiceUnavailable)
 				return
 			}
@@ -107,28 +107,5 @@ func TestChangeIsNotSentToAPartitionedNode(t *testing.T) {
 		if counts := [2]int32{postCounts[0].Swap(0), postCounts[1].Swap(0)}; err != nil || counts != [2]int32{0, 1} {
 			t.Errorf("%s: actual %v after %v POST requests per URL, expected a success after [0 1]", name, err, counts)
 		}
-	}
-}
-
-// A repetition at a failed proxy or a paused node would turn a definite failure into an unknown outcome.
-func TestRejectedChangeIsNotRepeatedAtAnUnhealthyURL(t *testing.T) {
-	var repetitionCount atomic.Int32
-	flags := clientFlags{URL: []string{
-		startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodPost {
-				response.WriteHeader(http.StatusServiceUnavailable)
-			}
-			_, _ = io.WriteString(response, `{"message":"nothing was changed: node n2 is unreachable"}`) // The client reports a failure.
-		}),
-		startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodPost {
-				repetitionCount.Add(1)
-			}
-			response.WriteHeader(http.StatusBadGateway)
-		}),
-	}}
-	err := (&tokenCreateCommand{clientFlags: flags}).Run(t.Context())
-	if err == nil || strings.Contains(err.Error(), "outcome is unknown") || repetitionCount.Load() != 0 {
-		t.Errorf("actual %v after %d POST requests to the second URL, expected a definite failure after none", err, repetitionCount.Load())
 	}
 }

@@ -37,10 +37,11 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *se
 		status.RequiresTokens = tokens.IsRequired()
 		writeJSON(response, http.StatusOK, status)
 	})
+	registerPreconditionRoute(routes, agent)
 	for action, state := range map[string]metadata.NodeState{
 		"drain": metadata.NodeDraining, "remove": metadata.NodeLeaving, "activate": metadata.NodeActive,
 	} {
-		routes.addNative("POST /api/v1/nodes/{name}/"+action, roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
+		routes.addMapChange("POST /api/v1/nodes/{name}/"+action, nil, func(response http.ResponseWriter, request *http.Request) {
 			err := agent.SetNodeState(request.Context(), request.PathValue("name"), state)
 			writeResult(response, map[string]any{"state": state, "map_version": agent.Map().Version}, err)
 		})

@@ -17,7 +17,7 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service) {
 	routes.addNative("GET /api/v1/retention", roleRead, nil, func(response http.ResponseWriter, request *http.Request) {
 		writeJSON(response, http.StatusOK, service.Describe(request.Context()))
 	})
-	routes.addNative("POST /api/v1/retention", roleAdmin, []string{"readings", "rollups", "directions", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
+	routes.addMapChange("POST /api/v1/retention", []string{"readings", "rollups", "directions", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters := newReadParameters(request)
 		isConfirmed := parameters.parseConfirmation()
 		change := retention.Change{

@@ -25,6 +25,8 @@ type updateRequest struct {
 	Relocate   *Node       `json:"relocate,omitempty"`
 	SetState   *Node       `json:"set_state,omitempty"`
 	SwapRecord *recordSwap `json:"swap_record,omitempty"`
+	// Admin is nil unless an operator has requested SetState or SwapRecord.
+	Admin *adminChange `json:"admin,omitempty"`
 }
 
 type updateReply struct {
@@ -45,13 +47,34 @@ type recordSwap struct {
 // first, and after a controller failure it may run on its own earlier result.
 // Read records from Map().Records, or through Subscribe.
 func (a *Agent) UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error {
+	return a.updateRecord(ctx, nil, key, change)
+}
+
+// ChangeRecord is UpdateRecord for an operator's change of subject, such as "the retention settings". It is bound to the
+// Precondition of ctx, or else to one that it issues first. If another copy of the request has committed, it returns nil
+// without using a result of change, so the caller must read the outcome from Map().Records.
+func (a *Agent) ChangeRecord(ctx context.Context, subject, key string, change func(previous string) (string, error)) error {
+	admin, err := a.bindAdminChange(ctx, subject)
+	if err != nil {
+		return err
+	}
+	return a.updateRecord(ctx, admin, key, change)
+}
+
+func (a *Agent) updateRecord(ctx context.Context, admin *adminChange, key string, change func(previous string) (string, error)) error {
 	// An empty request fetches the committed map.
 	err := a.requestUpdate(ctx, updateRequest{})
 	if err != nil {
 		return err
 	}
 	for {
-		previous := a.Map().Records[key]
+		current := a.Map()
+		if err := admin.checkPrecondition(current); errors.Is(err, errAlreadyApplied) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		previous := current.Records[key]
 		next, err := change(previous)
 		if err != nil {
 			return err
@@ -59,7 +82,7 @@ func (a *Agent) UpdateRecord(ctx context.Context, key string, change func(previo
 		if !utf8.ValidString(key) || !utf8.ValidString(next) {
 			return refusef("record %q has a key or value that is not valid UTF-8", key)
 		}
-		err = a.requestUpdate(ctx, updateRequest{SwapRecord: &recordSwap{key, previous, next}})
+		err = a.requestUpdate(ctx, updateRequest{SwapRecord: &recordSwap{key, previous, next}, Admin: admin})
 		if !errors.Is(err, errRecordConflict) {
 			return err
 		}
@@ -67,9 +90,13 @@ func (a *Agent) UpdateRecord(ctx context.Context, key string, change func(previo
 }
 
 // SetNodeState drains, removes or reactivates a node. It returns once the intent
-// is committed; the replicas move afterwards.
+// is committed; the replicas move afterwards. It is bound to a Precondition like ChangeRecord.
 func (a *Agent) SetNodeState(ctx context.Context, name string, state NodeState) error {
-	return a.requestUpdate(ctx, updateRequest{SetState: &Node{Name: name, State: state}})
+	admin, err := a.bindAdminChange(ctx, fmt.Sprintf("the state of node %q", name))
+	if err != nil {
+		return err
+	}
+	return a.requestUpdate(ctx, updateRequest{SetState: &Node{Name: name, State: state}, Admin: admin})
 }
 
 // requestUpdate sends request to the controller, rides out its failover, and installs the resulting map.
@@ -113,7 +140,10 @@ func (a *Agent) handleUpdate(ctx context.Context, request updateRequest) (update
 	}
 	// A request that changes nothing is written too: only a commit proves that this controller's map is current.
 	err := c.update(func(next *Map) error {
-		switch {
+		switch err := request.Admin.appendToLog(next); {
+		case errors.Is(err, errAlreadyApplied):
+		case err != nil:
+			return err
 		case request.Join != nil && next.FindNode(request.Join.Name) == nil:
 			next.addNode(*request.Join)
 		case request.Relocate != nil:

@@ -32,6 +32,7 @@ type Cluster interface {
 	Subscribe(observe func(*metadata.Map))
 	RefreshMap(ctx context.Context) error
 	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
+	ChangeRecord(ctx context.Context, subject, key string, change func(previous string) (string, error)) error
 }
 
 // Engine runs the node's replicas; see engine.Engine.
@@ -108,7 +109,7 @@ type Change struct {
 func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (Status, error) {
 	var next settings
 	var now time.Time
-	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
+	err := s.config.Cluster.ChangeRecord(ctx, "the retention settings", RecordKey, editRecord(func(previous settings) (settings, error) {
 		next = previous
 		next.Readings, next.Rollups = *cmp.Or(change.Readings, &previous.Readings), *cmp.Or(change.Rollups, &previous.Rollups)
 		if isConfirmed || previous.Readings == Forever {
@@ -128,7 +129,10 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 			err = errNotConfirmed
 		}
 		return next, err
-	})
+	}))
+	if err == nil { // Another copy of the request may have committed instead, and a later change after it.
+		next = *s.current.Load()
+	}
 	if err == nil && isConfirmed && !now.IsZero() {
 		s.logClockError(s.clock.trust(now))
 	}
@@ -147,14 +151,15 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	return status, nil
 }
 
-func (s *Service) updateSettings(ctx context.Context, change func(previous settings) (settings, error)) error {
-	return s.config.Cluster.UpdateRecord(ctx, RecordKey, func(record string) (string, error) {
+// editRecord turns a change of the settings into one of their encoded record.
+func editRecord(change func(previous settings) (settings, error)) func(string) (string, error) {
+	return func(record string) (string, error) {
 		decoded, err := decodeSettings(record)
 		if err == nil {
 			decoded, err = change(decoded)
 		}
 		return decoded.encode(), err
-	})
+	}
 }
 
 // computeDueFloors also returns the agreed time, or zero if it has read no clock.
@@ -252,13 +257,13 @@ func (s *Service) advanceFloors(ctx context.Context) error {
 		return warning
 	}
 	// The cached record may be outdated, so the step is planned again from the committed one.
-	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
+	err := s.config.Cluster.UpdateRecord(ctx, RecordKey, editRecord(func(previous settings) (settings, error) {
 		next, warning = s.planAdvance(ctx, previous)
 		if next == previous {
 			return next, warning
 		}
 		return next, nil
-	})
+	}))
 	return cmp.Or(err, warning)
 }
 

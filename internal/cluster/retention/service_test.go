@@ -74,6 +74,10 @@ func (c *testCluster) UpdateRecord(_ context.Context, key string, change func(st
 	return err
 }
 
+func (c *testCluster) ChangeRecord(ctx context.Context, _, key string, change func(string) (string, error)) error {
+	return c.UpdateRecord(ctx, key, change)
+}
+
 func (c *testCluster) RefreshMap(context.Context) error {
 	c.observe(c.Map())
 	return nil
