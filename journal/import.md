@@ -2,6 +2,8 @@
 
 The problem: load files as people save them, exactly, resumably, in bounded memory, and near the cluster's own ingest rate.
 
+[import-conflicts.md](import-conflicts.md) and [import-layout-rules.md](import-layout-rules.md) record two later redesigns.
+
 All timings are single runs on a shared 32-core machine with a load average of 12 to 45, so CPU times are inflated and vary by tens of percent.
 The cluster had three nodes of one core each and 24 shards; the importer had two cores.
 

@@ -25,7 +25,9 @@ type importCommand struct {
 	clientFlags
 	Files          []string      `arg:"" name:"file" help:"CSV, line protocol or Parquet files, plain or compressed; - is standard input."`
 	DryRun         bool          `help:"Show the layout and the summary, and write nothing."`
-	Rejected       string        `type:"path" placeholder:"FILE" help:"New file that lists every rejected row; the summary shows the first 20."`
+	PrintSchema    bool          `env:"-" xor:"result" help:"Print the layout of one file as JSON, and write nothing."`
+	SchemaFile     string        `name:"schema" type:"path" placeholder:"FILE" help:"Use the layout that --print-schema has printed instead of detecting it. Other flags override it."`
+	Rejected       string        `xor:"result" type:"path" placeholder:"FILE" help:"New file that lists every rejected row; the summary shows the first 20."`
 	OnConflict     string        `env:"-" enum:"stop,keep,overwrite" default:"stop" help:"If the cluster has another value for a reading: stop before the first write, keep the stored value, or overwrite it."`
 	Restart        bool          `env:"-" help:"Start anew instead of resuming an interrupted import."`
 	StateDirectory string        `type:"path" placeholder:"DIR" help:"Directory for the state of imports (default: in the user's cache directory)."`
@@ -38,6 +40,7 @@ func (*importCommand) Help() string {
 
   sensorlog import --dry-run scada.csv
   sensorlog import --time-zone Europe/Paris --rename Wind_turbine_name=turbine scada.csv.gz
+  sensorlog import --measurement scada --on-conflict overwrite corrected.csv
   sensorlog import --tags Code --add-tag turbine=k1 events.csv`
 }
 
@@ -51,6 +54,12 @@ func newProgressBar(description string, totalBytes int64) *progressbar.ProgressB
 
 func (c *importCommand) Run(ctx context.Context, parsed *kong.Context) (err error) {
 	c.OmitsMeasurement = c.Measurement == "" && slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool { return element.Flag != nil && element.Flag.Name == "measurement" })
+	if err := c.loadSchema(); err != nil {
+		return fmt.Errorf("--schema: %w", err)
+	}
+	if c.PrintSchema {
+		return c.printSchema(ctx)
+	}
 	config := importer.Config{Paths: c.Files, Options: c.Options, OnConflict: importer.ConflictPolicy(c.OnConflict), Restart: c.Restart, Timeout: c.Timeout, Log: os.Stderr}
 	if !c.DryRun {
 		if err := c.connectCluster(ctx, &config); err != nil {
@@ -97,6 +106,33 @@ func (c *importCommand) Run(ctx context.Context, parsed *kong.Context) (err erro
 		return fmt.Errorf("%d rows were rejected; the first is %s", summary.Rejected.Count, summary.Rejected.Examples[0])
 	}
 	return nil
+}
+
+func (c *importCommand) loadSchema() error {
+	if c.SchemaFile == "" {
+		return nil
+	}
+	file, err := os.Open(c.SchemaFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	c.Schema, err = importer.ReadSchema(file)
+	return err
+}
+
+func (c *importCommand) printSchema(ctx context.Context) error {
+	if len(c.Files) != 1 {
+		return fmt.Errorf("--print-schema has %d files, expected 1", len(c.Files))
+	}
+	schema, err := importer.DetectSchema(ctx, c.Files[0], c.Options)
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(schema)
 }
 
 func (c *importCommand) connectCluster(ctx context.Context, config *importer.Config) error {

@@ -28,3 +28,5 @@ Nothing in such a backup names the earlier cluster, or tells it from the backup 
 **Rejected.** Counting the receipts of all clusters in a restored one. A file of corrections that was first tried on a test cluster would then stop in production.
 
 **Test.** `TestRepetitionAfterSeveralRestoresUndoesNoCorrection`.
+
+The receipts, and the known issues named here, are gone: see [import-conflicts.md](../import-conflicts.md).

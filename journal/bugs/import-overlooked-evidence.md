@@ -24,3 +24,5 @@ A column that is named like a field can still hold the source: `TestKnownIssueMi
 
 **Regressions and gaps,** found by another independent model's test of these fixes. Any zone name with a slash counted as one with daylight saving, so `BST` passed with `Etc/UTC`. The offsets were those of the present year, which refused `EET` with `Europe/Istanbul` for 2015,
 and `GMT+2` in July refused `Europe/Paris`. The check now uses the zone's real offsets in the year of the first row. Annotated CSV lacked the check for a cut time, and a row number that repeats passed as a label. The same tests have these cases.
+
+The rules for zones, comments and last rows were replaced, and the known issues named here resolved: see [import-layout-rules.md](../import-layout-rules.md).

@@ -11,3 +11,5 @@
 **Cost.** While a limit refuses rows of a file, a correction of any of its rows stops its repetition.
 
 **Tests.** `TestValueBeforeARefusedRowIsNoCorrection` and `TestRepetitionWithAnExpiredRowKeepsACorrection`.
+
+The receipts, and the known issues named here, are gone: see [import-conflicts.md](../import-conflicts.md).

@@ -15,3 +15,5 @@ So a second receipt records completion with the layout, and only its rows are sk
 **Test.** `TestRepeatedImportKeepsCorrections`, `TestGrownFileIsImportedAroundACorrection`, `TestOlderValueIsNotTakenForACorrection` and `TestReceiptMatchesCompressedAndExtendedFiles`.
 
 **A regression,** found by an independent model's test of the skipping: after an import with the right zone and one with a wrong zone, a third with the right zone skipped the misplaced values as corrections. An import now first removes that file's completion receipts for other layouts. `TestValuesOfAnImportWithAnotherZoneAreNoCorrections` shows it.
+
+The receipts, and the known issues named here, are gone: see [import-conflicts.md](../import-conflicts.md).

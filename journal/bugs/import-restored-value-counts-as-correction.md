@@ -16,3 +16,5 @@
 
 **Two faults of the first version,** found by another independent model. It recorded only completed rows, and so missed a repetition with another flag.
 And it stopped the raw file for good after a correct restoration. A record now also holds the values that the same command overwrote, and `--restart` removes its files' values. `TestRestoredValueIsACorrectionOnceItsOrderIsKnown` shows both.
+
+The receipts, and the known issues named here, are gone: see [import-conflicts.md](../import-conflicts.md).

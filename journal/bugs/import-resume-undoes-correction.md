@@ -55,3 +55,5 @@ An independent model's review found that three tests had become weaker:
 **Cause.** After a new correction, `refreshCorrections` compares all rows. The first duplicate's value may be the import's own, or a correction of the second.
 
 No fix was tried, since both guesses above have failed. `TestKnownIssueResumedImportStopsAtItsOwnRow`.
+
+The receipts, and the known issues named here, are gone: see [import-conflicts.md](../import-conflicts.md).

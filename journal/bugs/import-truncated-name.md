@@ -18,3 +18,5 @@
 
 **Two related faults,** from the same test, are in `TestTimeThatMayBeCutIsRejected`. A time truncated before `PM` was not the shortest, and was stored 12 hours early; it is now rejected if all others have a suffix.
 Nanoseconds truncated to 10 or 16 digits counted as another unit and stopped the import; the unit is now chosen without that row.
+
+The rules for zones, comments and last rows were replaced, and the known issues named here resolved: see [import-layout-rules.md](../import-layout-rules.md).

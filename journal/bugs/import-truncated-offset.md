@@ -33,3 +33,5 @@ So does a truncated offset that no earlier row has. Rejecting them would reject 
 
 **Still open,** in plain CSV too: `10/15/2024 10:10` without its seconds is as long as an earlier `1/1/2024 0:00:00`, and is stored (`TestKnownIssueTruncatedUnpaddedTimeIsStored`).
 The same test found it. No fix was tried; comparing the number of components would be the next attempt.
+
+The rules for zones, comments and last rows were replaced, and the known issues named here resolved: see [import-layout-rules.md](../import-layout-rules.md).

@@ -83,3 +83,5 @@ and that the advised UTC stored wrong times. That is worse than accepting a wron
 **Found by** an independent model's review, and confirmed with `--dry-run`. A later `# Turbine K2 (south)` merges two turbines with exit status 0.
 Without a colon, `parseStatement` accepts a third word only if it has a digit. No fix was tried: accepting any words would stop at each comment like `# Turbine stopped for service`, and no flag clears that stop.
 `TestKnownIssueCommentWithFurtherWordsMergesSources`.
+
+The rules for zones, comments and last rows were replaced, and the known issues named here resolved: see [import-layout-rules.md](../import-layout-rules.md).

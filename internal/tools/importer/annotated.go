@@ -32,7 +32,6 @@ type annotatedSource struct {
 	input        *input
 	options      *Options
 	numericTimes timeFormat
-	lengths      cutTimeDetector
 	// The task fills these with the flags that some table uses, and with the headers of all tables.
 	appliedFlags, headers map[string]bool
 	// It also fills these with the numeric timestamps.
@@ -40,8 +39,6 @@ type annotatedSource struct {
 	hasNumericTimes bool
 	// dates has the other times of the tables without a layout.
 	dates dateEvidence
-	// Each pass adds the dates without an offset that end a row to surveyedLocalLengths. localLengths is its state after the first pass.
-	surveyedLocalLengths, localLengths cutTimeDetector
 }
 
 func openAnnotated(in *input, options *Options) (*file, error) {
@@ -52,8 +49,8 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 		input: in, options: options, numericTimes: timeFormat{unit: time.Nanosecond},
 		appliedFlags: map[string]bool{"--time-zone": options.TimeZone == "UTC"}, headers: map[string]bool{"": true},
 	}
-	opened := &file{input: in, source: source, layout: []string{"format: annotated CSV of InfluxDB"}}
-	if _, err := opened.surveyRows(options); err != nil {
+	opened := &file{schema: newSchema("csv", options), input: in, source: source, layout: []string{"format: annotated CSV of InfluxDB"}}
+	if err := opened.surveyRows(options, func(_, _ int64) {}); err != nil {
 		return nil, err
 	}
 	for _, name := range slices.Concat(options.Tags, options.Ignore, slices.Sorted(maps.Keys(options.Rename))) {
@@ -64,17 +61,6 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 	if err := source.dates.checkIntervals("declare the #datatype dateTime:" + offsetLayout); err != nil {
 		return nil, err
 	}
-	source.localLengths = source.surveyedLocalLengths
-	if source.hasNumericTimes {
-		opened.timeLengths.offsets = source.lengths.offsets
-		source.lengths = opened.timeLengths
-	}
-	if source.lengths.isLastSuspect() { // A rejected timestamp is no evidence for a unit.
-		source.units = unitEvidence{}
-		if _, err := opened.surveyRows(options); err != nil {
-			return nil, err
-		}
-	}
 	source.appliedFlags["--precision"] = source.hasNumericTimes && options.Precision != spreadsheetUnit
 	_, err := source.numericTimes.selectUnit(&source.units, options.Precision, true)
 	return opened, err
@@ -82,7 +68,7 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 
 func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 	yield(task{endOffset: s.input.sizeBytes, run: func(sink *rowSink) error {
-		parser := annotatedParser{annotatedSource: s, sink: sink, annotations: map[string][]string{}}
+		parser := annotatedParser{annotatedSource: s, sink: sink, annotations: map[string][]string{}, cutTimesByType: map[string]*cutTimeDetector{}}
 		scanner := csvScanner{separator: ','}
 		for part, err := range s.input.readChunks(s.options.Encoding, splitAtCSVRecord(',')) {
 			if err != nil {
@@ -92,8 +78,6 @@ func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 			scanner.visitRecords(part, func(line int64, syntaxErr error) bool {
 				if syntaxErr != nil {
 					err = sink.rejectRow(line, syntaxErr)
-				} else if s.lengths.isCut(part, line) || s.localLengths.isCut(part, line) {
-					err = sink.rejectRow(line, errCutTime)
 				} else {
 					err = parser.parseRecord(line, scanner.cells)
 				}
@@ -115,6 +99,9 @@ type annotatedParser struct {
 	annotations map[string][]string // Of the next header: one cell per column.
 	converter   *converter          // Nil before the header.
 	defaults    []string
+	// cutTimes is shared by the tables whose times have the same #datatype, and so the same spelling.
+	cutTimes       *cutTimeDetector
+	cutTimesByType map[string]*cutTimeDetector
 	// impliedTags holds the columns of a Flux result that are tags although no annotation says so, and previous the cells of the last row.
 	impliedTags []int
 	previous    []string
@@ -152,6 +139,12 @@ func (p *annotatedParser) parseRecord(line int64, cells []row.Value) error {
 		}
 	}
 	if len(cells) == len(p.converter.columns) && !p.converter.isRepeatedHeader(cells) {
+		if p.converter.timeColumn == len(cells)-1 {
+			p.cutTimes.addTime(line, trimCell(cells[len(cells)-1].Text))
+			if p.cutTimes.findCutLine(p.input.unterminatedLine.Load()) == line {
+				return p.sink.rejectRow(line, errCutTime)
+			}
+		}
 		if err := p.checkRow(line, cells); err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
@@ -186,12 +179,6 @@ func (p *annotatedParser) checkRow(line int64, cells []row.Value) error {
 		}
 		if !parsed.hasOffset {
 			p.appliedFlags["--time-zone"] = true
-		}
-		if p.converter.timeColumn == len(cells)-1 {
-			p.lengths.offsets.addOffset(line, timeText[len(timeText)-parsed.offsetLength:])
-			if !parsed.hasOffset {
-				p.surveyedLocalLengths.addTime(line, timeText)
-			}
 		}
 	}
 	if p.resultColumn < 0 {
@@ -248,7 +235,7 @@ func (p *annotatedParser) lookUpAnnotation(name string, index int) string {
 func (p *annotatedParser) beginTable(headers []string) error {
 	plan := planner{options: p.options, table: &table{
 		isAnnotated: true, timeColumn: -1, clockColumn: -1, fieldColumn: slices.Index(headers, "_field"), typeColumn: -1,
-		numbers: numberFormat{decimal: '.'}, headerRows: [][]string{headers},
+		numbers: numberFormat{decimal: '.'}, headerLines: newHeaderLines(headers),
 	}}
 	p.resultColumn, p.tableColumn = findResultColumn(headers), slices.Index(headers, "table")
 	if slices.ContainsFunc(p.annotations["datatype"], isRoleType) {
@@ -270,7 +257,10 @@ func (p *annotatedParser) beginTable(headers []string) error {
 	if len(plan.listColumns(roleTime)) != 1 {
 		return fmt.Errorf("expected one column _time, or one of the #datatype dateTime, among %s", joinNames(headers))
 	}
-	if err := p.planTimes(&plan.times, p.lookUpAnnotation("datatype", plan.timeColumn)); err != nil {
+	timeType := p.lookUpAnnotation("datatype", plan.timeColumn)
+	p.cutTimes = cmp.Or(p.cutTimesByType[timeType], &cutTimeDetector{})
+	p.cutTimesByType[timeType] = p.cutTimes
+	if err := p.planTimes(&plan.times, timeType); err != nil {
 		return err
 	}
 	if p.options.Measurement == "" && !p.options.OmitsMeasurement && !slices.ContainsFunc(plan.columns, func(c column) bool { return c.name == row.MeasurementLabel }) {

@@ -13,7 +13,6 @@ type civilTime struct {
 	hasShortYear bool
 	clock        time.Duration
 	offset       time.Duration
-	offsetLength int // In bytes, at the end of the text.
 
 	hasClock, hasOffset bool
 	mayBeInterval       bool // The offset is spelled like the end of 10:00-11:00.
@@ -200,14 +199,11 @@ func parseCivilTime(text []byte) (parsed civilTime, ok bool) {
 	if parsed.mayBeInterval && text[clockStart-1] != 'T' { // After a T it is valid ISO 8601, so the whole file decides.
 		return parsed, false
 	}
-	parsed.offsetLength = len(scanner.rest)
 	parsed.offset, parsed.hasOffset = scanner.readOffset()
 	return parsed, parsed.hasOffset && len(scanner.rest) == 0
 }
 
-// cutClock returns what follows a leading time of day.
-func cutClock(text []byte) (rest []byte, isClock bool) {
-	scanner := timeScanner{text}
-	_, ok := scanner.readClock()
-	return scanner.rest, ok && bytes.IndexByte(text, ':') > 0
+func startsWithClock(text []byte) bool {
+	_, ok := (&timeScanner{text}).readClock()
+	return ok && bytes.IndexByte(text, ':') > 0
 }

@@ -79,33 +79,38 @@ type column struct {
 // planner decides the roles of a table's columns.
 type planner struct {
 	*table
+	input   *input
 	sample  *sample
 	options *Options
 	// fieldNames holds the signals of a long table.
 	fieldNames map[string]bool
 	// rowCount is the number of surveyed rows.
-	rowCount int
-	// statements holds the results of parseStatement for the preamble.
-	statements          map[string]string
+	rowCount            int
+	valueColumn         int    // Of a long table, or -1.
+	zoneName            string // Of local times.
 	unclearPartitions   []string
 	hasMissingWithComma bool // --missing matches a cell like -9999,0.
 }
 
 // planTable returns the conversion of a table, or an error that names the flag which settles it.
 func planTable(in *input, s *sample, options *Options) (*table, error) {
+	schema := newSchema("csv", options)
+	if s.types != nil {
+		schema.Format = "parquet"
+	}
 	options, unclearPartitions, err := applyPartitions(in, s, *s.omitListedLabels(options))
 	if err != nil {
 		return nil, err
 	}
-	p := planner{sample: s, options: options, unclearPartitions: unclearPartitions, table: &table{
+	p := planner{valueColumn: -1, input: in, sample: s, options: options, unclearPartitions: unclearPartitions, table: &table{
 		isExport: s.isExport, isTyped: s.types != nil, clockColumn: -1, fieldColumn: -1, typeColumn: -1, missing: parseMissingValues(options.Missing),
-		headerRows: append([][]string{s.names}, s.unitRows...),
+		skipsText: options.SkipComments,
 	}}
+	lines := append([][]string{s.names}, s.unitRows...)
 	for _, above := range s.preamble {
-		if parseLoggerLine(above.cells) != "" {
-			p.headerRows = append(p.headerRows, above.cells)
-		}
+		lines = append(lines, above.cells)
 	}
+	p.headerLines = newHeaderLines(lines...)
 	p.times.layout = options.TimeLayout
 	for _, header := range s.names {
 		p.columns = append(p.columns, column{header: header, name: header})
@@ -114,8 +119,8 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 		p.restoreExportNames()
 	}
 	steps := []func() error{
-		p.applyIgnored, p.surveyColumns, p.markEmptyColumns, p.selectTimeColumn, p.planTimes, p.checkPreamble, p.selectLongColumns, p.applyDeclaredTypes, p.selectTags,
-		p.selectValueRoles, p.planNumbers, p.applyRenames, p.assignNames, p.checkFieldSuffixes,
+		p.applyIgnored, p.surveyColumns, p.markEmptyColumns, p.selectTimeColumn, p.planTimes, p.checkPreamble, p.selectLongColumns, p.applyDeclaredTypes,
+		p.selectTags, p.applySchemaTypes, p.selectValueRoles, p.planNumbers, p.applyRenames, p.assignNames, p.checkFieldSuffixes,
 	}
 	if s.isExport {
 		steps = []func() error{p.applyIgnored, p.assignExportRoles, p.surveyColumns, p.checkRowNumbers, p.checkWideValues, p.planTimes, p.selectTags, p.applyRenames, p.assignNames, p.checkFieldSuffixes}
@@ -135,6 +140,8 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 	}
 	p.planLabels(measurement)
 	p.describeColumns()
+	p.completeSchema(schema)
+	p.schema = schema
 	p.tagsFlag = p.formatTagsFlag()
 	return p.table, p.planSequence()
 }
@@ -255,7 +262,7 @@ func (p *planner) selectLongColumns() error {
 	for _, index := range p.listUndecided(func(c *column) bool { return c.header == row.MeasurementLabel || c.header == row.BucketLabel }) {
 		p.columns[index].role = roleTag
 	}
-	if values == nil {
+	if values == nil && (fields != nil || !p.options.Schema.listsAllColumns()) {
 		values = p.listUndecided(func(c *column) bool { return isValueName(c.header) })
 	}
 	if fields == nil && len(values) == 1 {
@@ -271,6 +278,7 @@ func (p *planner) selectLongColumns() error {
 		return nil
 	}
 	p.fieldColumn, p.columns[fields[0]].role = fields[0], roleFieldName
+	p.valueColumn = values[0]
 	value := &p.columns[values[0]]
 	value.role = roleLongValue
 	value.name = ""

@@ -151,7 +151,7 @@ func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
 		case line < s.firstDataLine:
 		case err != nil:
 			fatal = sink.rejectRow(line, err)
-		case s.table.endsWithCutTime(part, line, len(scanner.cells)):
+		case line == s.table.cutLine:
 			fatal = sink.rejectRow(line, errCutTime)
 		default:
 			converter.quotedCodeColumns = scanner.quotedCodeColumns
@@ -170,5 +170,8 @@ func openCSV(in *input, options *Options, start *csvStart) (_ *file, err error) 
 	if err != nil {
 		return nil, err
 	}
-	return &file{input: in, source: source, layout: append([]string{start.describe()}, source.table.description...), table: source.table}, nil
+	if !start.isExport {
+		source.table.schema.Separator, source.table.schema.HeaderLine = string(start.separator), int(start.headerLine)
+	}
+	return &file{schema: source.table.schema, input: in, source: source, layout: append([]string{start.describe()}, source.table.description...), table: source.table}, nil
 }

@@ -31,6 +31,12 @@ func (r *record) isData() bool {
 	return len(r.cells) > 1 && (len(r.dateColumns) > 0 || r.numberCount > 0)
 }
 
+// isNote reports whether a record below the header is a comment or a line like "Time zone: UTC".
+func (r *record) isNote() bool {
+	isOneText := r.textCount == 1 && !r.isData() && (strings.HasPrefix(r.cells[0], "#") || strings.Contains(r.cells[0], ": "))
+	return isOneText || zoneLinePattern.MatchString(strings.Join(r.cells, " "))
+}
+
 // csvStart is what precedes the data of a CSV file, and a sample of the data.
 type csvStart struct {
 	sample
@@ -127,12 +133,13 @@ func findHeader(text []byte, options *Options) (*csvStart, error) {
 		}
 	}
 	data := slices.DeleteFunc(slices.Clone(records), func(current record) bool { return current.line < firstData.line || !current.isData() })
-	for _, current := range records[:min(len(records), maxUnitRows)] {
-		if subject, _ := parseStatement(current.cells); subject != "" && current.textCount+current.numberCount <= 2 && len(current.dateColumns) == 0 {
-			start.preamble = append(start.preamble, current)
-		} else if isUnitRow(current, len(start.names), isTimeColumn) && differsFromData(current, data) {
+	for _, current := range records {
+		isRule := strings.Trim(strings.Join(current.cells, ""), "-") == ""
+		if len(start.unitRows) < maxUnitRows && !current.isNote() && isUnitRow(current, len(start.names), isTimeColumn) && differsFromData(current, data) {
 			start.unitRows = append(start.unitRows, current.cells)
-		} else if isRule := strings.Trim(strings.Join(current.cells, ""), "-") == ""; !isRule && (!strings.HasPrefix(current.cells[0], "# ") || current.textCount > 1 || current.isData()) {
+		} else if current.isNote() {
+			start.preamble = append(start.preamble, current)
+		} else if !isRule {
 			break
 		}
 		start.firstDataLine = current.line + 1

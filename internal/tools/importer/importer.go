@@ -40,15 +40,20 @@ type Config struct {
 type file struct {
 	input  *input
 	source source
+	schema *Schema
 	layout []string // For the user.
 	table  *table   // Nil for line protocol and annotated CSV.
 	// overriddenLabels is set if table is nil. It holds the names of the flags' labels that no row has with the flag's value.
 	overriddenLabels map[string]bool
-	timeLengths      cutTimeDetector // Set if table is nil.
 }
 
-// detectLayout fails if any choice is ambiguous.
-func detectLayout(in *input, options *Options) (*file, error) {
+// detectLayout makes every decision about a file, and fails if one is ambiguous.
+func detectLayout(in *input, flags *Options) (*file, error) {
+	options, err := flags.applySchema()
+	if err != nil {
+		return nil, err
+	}
+	in.isGrowing = options.Growing
 	content, err := in.openStream()
 	if err != nil {
 		return nil, err
@@ -131,36 +136,58 @@ func openFile(ctx context.Context, path string, options *Options) (*file, error)
 	}
 }
 
-// Run imports the files in order. It writes nothing unless the layout of every file is
-// clear, and Config.OnConflict settles every conflict. Rejected rows are in the summary, and are not an error.
-func Run(ctx context.Context, config Config) (*Summary, error) {
-	if err := config.Options.normalize(); err != nil {
+// openFiles normalizes options, and writes each layout to log. Unless it fails, the caller calls closeFiles.
+func openFiles(ctx context.Context, paths []string, options *Options, log io.Writer) (_ []*file, err error) {
+	if err := options.normalize(); err != nil {
 		return nil, err
 	}
-	job := newJob(&config)
-	for _, path := range config.Paths {
-		detected, err := openFile(ctx, path, &config.Options)
+	var files []*file
+	defer func() {
 		if err != nil {
-			if len(config.Paths) > 1 && strings.Contains(err.Error(), " --") {
+			closeFiles(files)
+		}
+	}()
+	for _, path := range paths {
+		detected, err := openFile(ctx, path, options)
+		if err != nil {
+			if len(paths) > 1 && strings.Contains(err.Error(), " --") {
 				err = fmt.Errorf("%w; import this file alone unless the flag is right for all files", err)
 			}
 			return nil, err
 		}
-		defer detected.input.file.Close()
-		fmt.Fprintln(config.Log, path)
+		files = append(files, detected)
+		fmt.Fprintln(log, path)
 		for _, line := range detected.layout {
-			fmt.Fprintln(config.Log, " ", line)
+			fmt.Fprintln(log, " ", line)
 		}
-		job.files = append(job.files, detected)
-		job.totalBytes += detected.input.sizeBytes
+		if line := detected.input.unterminatedLine.Load(); line > 0 && options.Growing {
+			fmt.Fprintf(log, "  line %d has no line break, and is omitted\n", line)
+		} else if line > 0 {
+			fmt.Fprintf(log, "  line %d has no line break; if the file is still being written, give --growing to omit that line\n", line)
+		}
 	}
-	if err := checkIgnoredFlags(job.files, &config.Options); err != nil {
+	precision := options.Precision
+	if options.Schema != nil {
+		precision = cmp.Or(precision, options.Schema.Precision)
+	}
+	return files, cmp.Or(checkIgnoredFlags(files, options), checkColumnRoles(files), checkFileUnits(files, precision))
+}
+
+func closeFiles(files []*file) {
+	for _, current := range files {
+		current.input.file.Close()
+	}
+}
+
+// Run imports the files in order. It writes nothing unless the layout of every file is clear,
+// and Config.OnConflict settles every conflict. Rejected rows are in the summary, and are not an error.
+func Run(ctx context.Context, config Config) (*Summary, error) {
+	files, err := openFiles(ctx, config.Paths, &config.Options, config.Log)
+	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkColumnRoles(job.files), checkFileUnits(job.files, config.Options.Precision)); err != nil {
-		return nil, err
-	}
-	var err error
+	defer closeFiles(files)
+	job := newJob(&config, files)
 	if config.Client == nil {
 		err = job.surveyFiles(ctx, true)
 	} else {

@@ -285,8 +285,7 @@ func TestDuplicateSearchReportsItsLimit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	dryRun := newJob(&Config{})
-	dryRun.files = []*file{detected}
+	dryRun := newJob(&Config{}, []*file{detected})
 	dryRun.duplicates.candidateLimit = 2 * (candidateRowWeight + 1)
 	if err := dryRun.surveyFiles(t.Context(), true); err != nil || dryRun.summary.ChangedCount != 1 || dryRun.summary.UncheckedCount != 1 {
 		t.Errorf("actual %+v, %v; expected 1 changed and 1 unchecked reading", dryRun.summary, err)

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -36,6 +37,10 @@ type input struct {
 	file      *os.File
 	sizeBytes int64
 	isPipe    bool
+	// isGrowing omits a last line that has no line break.
+	isGrowing bool
+	// unterminatedLine is the number of such a line, or 0. readChunks sets it before it yields the last chunk.
+	unterminatedLine atomic.Int64
 }
 
 // openInput opens path, or standard input for "-". A pipe is copied to a temporary file.
@@ -166,6 +171,13 @@ func (in *input) readChunks(encodingName string, split splitFunc) iter.Seq2[chun
 			if end == len(text) && err == nil {
 				yield(chunk{}, fmt.Errorf("a record from line %d on exceeds the limit of %d bytes", line, maxRecordBytes))
 				return
+			}
+			if end == len(text) && text[end-1] != '\n' && text[end-1] != '\r' {
+				in.unterminatedLine.Store(line + countLines(text))
+				if in.isGrowing {
+					end = bytes.LastIndexAny(text, "\r\n") + 1
+					window.unread = text[:end]
+				}
 			}
 			offset, _ := content.stored.Seek(0, io.SeekCurrent) // It cannot fail.
 			next := chunk{text: text[:end:end], firstLine: line, endOffset: offset}

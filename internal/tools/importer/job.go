@@ -13,7 +13,6 @@ import (
 type job struct {
 	*Config
 	files      []*file
-	totalBytes int64
 	index      *seriesIndex
 	duplicates *duplicateFinder
 	summary    Summary
@@ -30,23 +29,26 @@ type positionSet map[position]uint64
 func (s positionSet) add(at position)           { s[at/64] |= 1 << (at % 64) }
 func (s positionSet) contains(at position) bool { return s[at/64]&(1<<(at%64)) != 0 }
 
-func newJob(config *Config) *job {
+func newJob(config *Config, files []*file) *job {
 	index := newSeriesIndex()
 	return &job{
-		Config: config, index: index, duplicates: newDuplicateFinder(index),
+		Config: config, files: files, index: index, duplicates: newDuplicateFinder(index),
 		summary: Summary{IsDryRun: config.Client == nil}, mergeErrors: map[int]error{}, refusedRows: positionSet{},
 	}
 }
 
 // visitFileBlocks is one pass over one file. It reports the progress of the pass over all.
 func (j *job) visitFileBlocks(ctx context.Context, fileIndex int, visit func(*block) error) error {
-	var doneBytes int64
-	for _, earlier := range j.files[:fileIndex] {
-		doneBytes += earlier.input.sizeBytes
+	var doneBytes, totalBytes int64
+	for index, current := range j.files {
+		if index == fileIndex {
+			doneBytes = totalBytes
+		}
+		totalBytes += current.input.sizeBytes
 	}
 	err := j.files[fileIndex].visitBlocks(ctx, nil, func(b *block) error {
 		if j.OnProgress != nil && b.endOffset > 0 {
-			j.OnProgress(doneBytes+b.endOffset, j.totalBytes)
+			j.OnProgress(doneBytes+b.endOffset, totalBytes)
 		}
 		return visit(b)
 	})

@@ -120,7 +120,7 @@ type lineSource struct {
 	input   *input
 	times   timeFormat
 	options *Options
-	lengths cutTimeDetector
+	cutLine int64 // The line of a last row whose time may be cut, or 0.
 	// usesDecoderOnly lets a test compare addPlainFields with the decoder.
 	usesDecoderOnly bool
 }
@@ -131,37 +131,38 @@ func openLineProtocol(in *input, options *Options) (*file, error) {
 		return nil, errors.New("this is line protocol, to which only --encoding, --precision, --bucket and --add-tag apply")
 	}
 	source := &lineSource{input: in, options: options, times: timeFormat{unit: time.Nanosecond}}
-	opened := &file{input: in, source: source}
-	units, err := opened.surveyRows(options)
+	opened := &file{schema: newSchema("line", options), input: in, source: source}
+	var units unitEvidence
+	var cutTimes cutTimeDetector
+	var text []byte
+	err := opened.surveyRows(options, func(line, timestamp int64) {
+		text = strconv.AppendInt(text[:0], timestamp, 10)
+		cutTimes.addTime(line, text)
+		if cutTimes.findCutLine(in.unterminatedLine.Load()) == 0 { // A rejected timestamp is no evidence for a unit.
+			units.addTimestamp(line, text, float64(timestamp))
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
-	if source.lengths = opened.timeLengths; source.lengths.isLastSuspect() { // A rejected timestamp is no evidence for a unit.
-		if units, err = opened.surveyRows(options); err != nil {
-			return nil, err
-		}
-	}
-	unitName, err := source.times.selectUnit(units, options.Precision, true)
+	source.cutLine = cutTimes.findCutLine(in.unterminatedLine.Load())
+	unitName, err := source.times.selectUnit(&units, options.Precision, true)
 	opened.layout = []string{"format: line protocol, unit " + unitName}
 	return opened, err
 }
 
 // surveyRows parses a whole file that has no table, with numeric timestamps as nanoseconds, so that its errors precede the first write.
-// It sets overriddenLabels and timeLengths, and returns the units that the timestamps suggest.
-func (f *file) surveyRows(options *Options) (*unitEvidence, error) {
-	var units unitEvidence
+// It sets overriddenLabels, and passes the timestamp of each row to visitTime.
+func (f *file) surveyRows(options *Options, visitTime func(line, timestamp int64)) error {
 	defaults := options.listDefaultLabels(options.Measurement)
 	f.overriddenLabels = map[string]bool{}
 	for _, label := range defaults {
 		f.overriddenLabels[label.Name] = label.Value != row.DefaultBucket
 	}
-	var text []byte
 	rowCount := 0
 	err := f.visitBlocks(context.Background(), nil, func(b *block) error {
 		for line, current := range b.allRows() {
-			text = strconv.AppendInt(text[:0], current.Timestamp(), 10)
-			units.addTimestamp(line, text, float64(current.Timestamp()))
-			f.timeLengths.addTime(line, text)
+			visitTime(line, current.Timestamp())
 			key, _ := current.Names()
 			for _, label := range defaults {
 				value := string(row.FindLabel(key, label.Name))
@@ -176,7 +177,7 @@ func (f *file) surveyRows(options *Options) (*unitEvidence, error) {
 	if rowCount == 0 {
 		clear(f.overriddenLabels)
 	}
-	return &units, err
+	return err
 }
 
 // dumpContext is what the comments of an InfluxDB 1 dump or of an export state about the lines that follow.
@@ -232,7 +233,7 @@ func (s *lineSource) parseChunk(part chunk, context dumpContext, sink *rowSink) 
 			if parser.context.applyComment(text) {
 				parser.defaults = s.listDefaultLabels(parser.context)
 			}
-		} else if s.lengths.isCut(part, line) {
+		} else if line == s.cutLine {
 			fatal = sink.rejectRow(line, errCutTime)
 		} else if err := parser.parseLine(line, text); err == nil {
 			fatal = sink.flushIfFull()

@@ -84,14 +84,6 @@ func hasOnlyTimeWords(words []string) bool {
 	})
 }
 
-// mayNameSource also accepts any compound, such as "Messstation Nr" or "composite_id". It is for checks that only stop an import.
-func mayNameSource(name string) bool {
-	return isSourceName(name) || sourcePattern.MatchString(joinWords(name)) || slices.ContainsFunc(identityWords, func(suffix string) bool {
-		trimmed, found := strings.CutSuffix(joinWords(name), suffix)
-		return found && slices.ContainsFunc(sourceWords, func(word string) bool { return strings.HasSuffix(trimmed, word) })
-	})
-}
-
 // isSourceName reports whether name is like "site", "LoggerID" or "Wind_turbine_name".
 func isSourceName(name string) bool {
 	joined := joinWords(name)

@@ -23,8 +23,11 @@ type Options struct {
 	Decimal    string   `group:"File" enum:"auto,point,comma" default:"auto" help:"Decimal separator: one of ${enum}."`
 	Missing    []string `group:"File" sep:"none" placeholder:"TEXT" help:"Further spellings of a missing value, such as --missing=-9999."`
 
+	SkipComments bool `group:"File" help:"Skip comments and other text between data rows. They must not name another source or zone."`
+	Growing      bool `group:"File" help:"Omit a last line without a line break, as in a file that is still being written."`
+
 	TimeColumns   []string `group:"Time" name:"time-column" placeholder:"COLUMN" help:"Column of the timestamp, or a date column and a time column (default: detected)."`
-	TimeZone      string   `group:"Time" placeholder:"ZONE" help:"Zone of times without an offset: UTC, +01:00 or Europe/Paris."`
+	TimeZone      string   `group:"Time" placeholder:"ZONE" help:"Zone of times without an offset: UTC, +01:00 or Europe/Paris. With --time-column, it overrides the zone that a file states."`
 	DateOrder     string   `group:"Time" enum:"auto,dmy,mdy,ymd" default:"auto" help:"Order of day, month and year: one of ${enum}."`
 	AmbiguousTime string   `group:"Time" enum:"reject,earlier,later,sequence" default:"reject" help:"A local time that occurs twice: reject the row, take the earlier or later instant, or follow the ascending sequence of the rows."`
 	Precision     string   `group:"Time" enum:"auto,s,ms,us,ns,spreadsheet" default:"auto" help:"Unit of numeric timestamps: one of ${enum}."`
@@ -41,6 +44,12 @@ type Options struct {
 	Numbers          []string          `group:"Series" placeholder:"COLUMN" help:"Columns to store as numbers although they look like codes, such as 0010."`
 	Ignore           []string          `group:"Series" placeholder:"COLUMN" help:"Columns to skip."`
 	Rename           map[string]string `group:"Series" placeholder:"COLUMN=NAME" help:"Name of a column's tag or field."`
+
+	// Schema, unless nil, supplies what no other field gives.
+	Schema *Schema `kong:"-"`
+
+	// overridesStatedZone exempts TimeZone from agreeing with the file.
+	overridesStatedZone bool
 }
 
 const (
@@ -57,6 +66,7 @@ func (o *Options) normalize() error {
 			*choice = ""
 		}
 	}
+	o.overridesStatedZone = o.TimeZone != "" && len(o.TimeColumns) > 0
 	if o.AmbiguousTime == "reject" {
 		o.AmbiguousTime = ""
 	}

@@ -204,7 +204,7 @@ func openParquet(in *input, options *Options) (_ *file, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return &file{input: in, source: source, layout: append([]string{"format: Parquet; lines are row numbers"}, source.table.description...), table: source.table}, nil
+	return &file{schema: source.table.schema, input: in, source: source, layout: append([]string{"format: Parquet; lines are row numbers"}, source.table.description...), table: source.table}, nil
 }
 
 // visitRecords calls visit for each row of the file, until it returns false.

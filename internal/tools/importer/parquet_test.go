@@ -20,13 +20,6 @@ func encodeRows[Row any](t testing.TB, rows ...Row) string {
 	return buffer.String()
 }
 
-func requireRows(t *testing.T, content string, options Options, expected string) {
-	t.Helper()
-	if actual := parseContent(t, content, options); actual != expected {
-		t.Errorf("actual\n%s\nexpected\n%s", actual, expected)
-	}
-}
-
 func TestParquetDecimalsKeepIdentifiersApart(t *testing.T) {
 	type reading struct {
 		Time   int64    `parquet:"time,timestamp(millisecond)"`

@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -149,6 +150,9 @@ func (p *planner) profileRows() (*keyProfile, error) {
 	var seriesName []byte
 	var times timeCheck
 	var fatal error
+	var cutTimes cutTimeDetector
+	texts := textLineCheck{planner: p, parser: parser}
+	needsProfile := (p.options.Tags == nil || p.mayLackClockColumn()) && !p.isExport
 	err := p.sample.visitRecords(func(line int64, cells []row.Value, quotedColumns []int) bool {
 		if fatal = p.checkQuotedCells(line, cells, quotedColumns); fatal != nil {
 			return false
@@ -157,13 +161,23 @@ func (p *planner) profileRows() (*keyProfile, error) {
 		err := parser.checkCellCount(cells)
 		if err == nil {
 			timestamp, err = parser.parseTime(cells)
+			if last := len(cells) - 1; (last == p.timeColumn || last == p.clockColumn) && !p.isTyped && (err == nil || errors.Is(err, errNoZone)) {
+				cutTimes.addTime(line, trimCell(cells[last].Text))
+			}
+			// A time that has lost its offset must not ask for a zone.
+			if p.cutLine = cutTimes.findCutLine(p.input.unterminatedLine.Load()); p.cutLine == line {
+				return true
+			}
 			times.addResult(line, err)
 		}
 		if err != nil {
 			if !p.isTyped {
-				fatal = p.checkInvalidRecord(line, cells)
+				fatal = texts.addInvalidRecord(line, cells)
 			}
 			return fatal == nil
+		}
+		if fatal = texts.addDataRow(); fatal != nil {
+			return false
 		}
 		seriesName = seriesName[:0]
 		for _, index := range seriesColumns {
@@ -174,7 +188,7 @@ func (p *planner) profileRows() (*keyProfile, error) {
 			}
 		}
 		// A local time that occurs twice is no evidence of two sources.
-		if timestamp.earlier == timestamp.later && p.options.Tags == nil && !p.isExport {
+		if timestamp.earlier == timestamp.later && needsProfile {
 			profile.addRow(hashRow(seriesName, timestamp.earlier), func() []uint64 {
 				hashes := make([]uint64, len(p.columns))
 				for index := range min(len(cells), len(hashes)) {

@@ -166,6 +166,7 @@ func TestRandomTablesAreImportedExactlyOrRefused(t *testing.T) {
 		if !strings.HasPrefix(actual, "error: ") || !strings.Contains(actual, "--") {
 			t.Errorf("seed %d:\n%.400s\ngave\n%.400s\nexpected an error that names a flag, or\n%.400s", seed, table.content, actual, expected)
 		}
+		checkSchemaRoundTrip(t, table.content, table.explicit)
 		if actual := parseContent(t, table.content, table.explicit); actual != expected {
 			t.Errorf("seed %d:\n%.400s\nwith %+v gave\n%.400s\nexpected\n%.400s", seed, table.content, table.explicit, actual, expected)
 		}

@@ -41,7 +41,6 @@ type columnSurvey struct {
 	decimals decimalEvidence
 	dates    dateEvidence
 	units    unitEvidence
-	lengths  cutTimeDetector
 }
 
 // dateEvidence describes the cells of a column that are dates.
@@ -229,7 +228,6 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 	}
 	c.presentCount++
 	c.trackValue(line, text)
-	c.lengths.addTime(line, text)
 	if p.times.layout != "" {
 		if parsed, err := time.Parse(p.times.layout, string(text)); err == nil {
 			c.dateCount++
@@ -248,15 +246,13 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 	if isDate {
 		c.dateCount++
 		c.dates.addDate(line, text, &parsed)
-		c.lengths.offsets.addOffset(line, text[len(text)-parsed.offsetLength:])
 	} else if isNumberLike(text) {
 		c.addNumber(line, text, shape, isQuoted)
 		c.decimals.addCell(line, text)
 	} else if _, isBoolean := parseBoolean(text); isBoolean {
 		c.booleanCount++
-	} else if offsetText, isClock := cutClock(text); isClock {
+	} else if startsWithClock(text) {
 		c.clockCount++
-		c.lengths.offsets.addOffset(line, offsetText)
 	}
 }
 

@@ -27,13 +27,16 @@ type table struct {
 	times           timeFormat
 	numbers         numberFormat
 	missing         []missingValueSpelling
-	headerRows      [][]string // The names and the unit rows.
-	isGuarded       bool       // The table resemblesExport.
-	acceptsZoneFlag bool       // --time-zone applies, or agrees with the file.
+	headerLines     headerLines
+	skipsText       bool  // --skip-comments.
+	cutLine         int64 // The line of a last row whose time may be cut, or 0.
+	isGuarded       bool  // The table resemblesExport.
+	acceptsZoneFlag bool  // --time-zone applies, or agrees with the file.
 	isExport        bool
 	isTyped         bool
 	isAnnotated     bool
 	hasEmptyColumns bool
+	schema          *Schema
 	description     []string
 	// assumedMeasurement is the file's name, if nothing states the measurement.
 	assumedMeasurement string
@@ -112,62 +115,10 @@ func (c *converter) convertRecord(line int64, cells []row.Value) error {
 	if err == nil {
 		return c.sink.flushIfFull()
 	}
-	if !c.isTyped && (isBlank(cells) || c.isRepeatedHeader(cells) || c.isComment(cells)) {
+	if !c.isTyped && (isBlank(cells) || c.isRepeatedHeader(cells) || c.isComment(cells) || c.skipsText && c.isText(cells)) {
 		return nil
 	}
 	return c.sink.rejectRow(line, err)
-}
-
-// isBlank reports whether a record has only empty cells and dashes, as a rule or a row without units does.
-func isBlank(cells []row.Value) bool {
-	return !slices.ContainsFunc(cells, func(cell row.Value) bool {
-		text := trimCell(cell.Text)
-		return len(text) > 0 && (text[0] != '-' || len(bytes.Trim(text, "-+")) > 0) // psql joins the dashes of its columns with +.
-	})
-}
-
-// listFilledCells returns the trimmed cells that are not empty.
-func listFilledCells(cells []row.Value) (texts []string) {
-	for _, cell := range cells {
-		if text := trimCell(cell.Text); len(text) > 0 {
-			texts = append(texts, string(text))
-		}
-	}
-	return texts
-}
-
-// isRepeatedHeader recognizes the names and the units of a concatenated file.
-func (t *table) isRepeatedHeader(cells []row.Value) bool {
-	return slices.ContainsFunc(t.headerRows, func(expected []string) bool {
-		for index := range max(len(cells), len(expected)) {
-			var actualText, expectedText []byte
-			if index < len(cells) {
-				actualText = trimCell(cells[index].Text)
-			}
-			if index < len(expected) {
-				expectedText = trimCell([]byte(expected[index]))
-			}
-			if !bytes.Equal(actualText, expectedText) && (index > 0 || !bytes.Equal(bytes.TrimLeft(actualText, "# "), expectedText)) {
-				return false
-			}
-		}
-		return true
-	})
-}
-
-// isComment reports whether an invalid record starts with #, and is neither a damaged row of a source named like #3, nor one with a spreadsheet's error for its time.
-func (t *table) isComment(cells []row.Value) bool {
-	first := cells[0].Text
-	switch {
-	case !bytes.HasPrefix(first, []byte("#")) || t.isExport:
-		return false
-	case len(listFilledCells(cells[1:])) == 0, t.timeColumn == 0 && bytes.HasPrefix(first, []byte("# ")):
-		return true
-	}
-	return len(cells) < len(t.columns) && !slices.ContainsFunc(cells[1:], func(cell row.Value) bool {
-		text := trimCell(cell.Text)
-		return isNumberLike(text) || t.times.isDate(text)
-	})
 }
 
 // parseIdentity sets key, and returns the time of a record and the field name of a long table.

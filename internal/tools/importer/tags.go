@@ -54,6 +54,13 @@ func (p *planner) selectTags() error {
 			profile = profile.splitByColumn(proven[0])
 		}
 		unclear = p.listUnclearColumns(profile)
+	} else if p.mayLackClockColumn() {
+		clocks := slices.DeleteFunc(p.listColumns(roleUndecided), func(index int) bool {
+			return p.isOnlyValueColumn(index) || !p.isProvenTag(index, profile)
+		})
+		if len(clocks) > 0 {
+			return p.newUnclearClockError(&p.columns[p.timeColumn], clocks)
+		}
 	}
 	if len(unclear)+len(p.unclearPartitions) > 0 {
 		return p.newUnclearTagsError(unclear)
@@ -204,11 +211,15 @@ func (p *planner) formatTagsFlag(addedNames ...string) string {
 	for _, index := range p.listColumns(roleTag) {
 		names = append(names, p.nameColumn(index))
 	}
-	names = append(names, addedNames...)
+	return formatListFlag("--tags", append(names, addedNames...))
+}
+
+// formatListFlag returns a flag with its quoted list. It changes names.
+func formatListFlag(flag string, names []string) string {
 	for index, name := range names {
 		names[index] = strings.ReplaceAll(name, ",", `\,`)
 	}
-	return "--tags " + strings.ReplaceAll(strconv.Quote(strings.Join(names, ",")), `\\,`, `\,`)
+	return flag + " " + strings.ReplaceAll(strconv.Quote(strings.Join(names, ",")), `\\,`, `\,`)
 }
 
 // checkFieldSuffixes fails if a name such as power_quality would stand for two signals of a long table.

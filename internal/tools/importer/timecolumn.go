@@ -13,16 +13,8 @@ import (
 // epochPattern matches the year in a unit like "seconds since 2000-01-01".
 var epochPattern = regexp.MustCompile(`(?i)since.*?(\d{4})`)
 
-// hourPattern matches a text with a time of day like 10h00 or 10h, or the text H10. Its group has the last spelling.
-var hourPattern = regexp.MustCompile(`(?i)\b(?:[0-2]?\d ?h ?(?:[0-5]\d)?)+\b|^(h[0-2]?\d)$`)
-
-// mayHoldHours reports whether the cells look like times of day that only --time-layout can parse.
-// Cells like H10 may be names, so there must be one for each hour of a day.
-func (c *column) mayHoldHours() bool {
-	match := hourPattern.FindStringSubmatch(c.firstText)
-	valueCount := len(c.countByHash)
-	return match != nil && !isSourceName(c.header) && !isFieldName(c.header) && (match[1] == "" && valueCount > 1 || valueCount == 24 || valueCount == 25)
-}
+// hourPattern matches a time of day like 10h00, which only --time-layout can parse.
+var hourPattern = regexp.MustCompile(`(?i)^[0-2]?\d ?h ?[0-5]\d$`)
 
 func (p *planner) selectTimeColumn() error {
 	indexes, err := p.claimColumns("--time-column", roleTime, p.options.TimeColumns...)
@@ -95,7 +87,7 @@ func (p *planner) detectTimeColumns() ([]int, error) {
 	}
 	clocks := p.listUndecided(func(c *column) bool {
 		return c != date && (!hasWord(c.header, endWords) || !hasWord(date.header, startWords)) &&
-			(isTimeName(c.header) || !date.dates.hasClocks && (c.clockCount > 0 || c.mayHoldHours() || c.dates.hasDaytime || hasWord(c.header, timeWords)))
+			(isTimeName(c.header) || !date.dates.hasClocks && (c.clockCount > 0 || hourPattern.MatchString(c.firstText) && !isSourceName(c.header) && !isFieldName(c.header) || c.dates.hasDaytime || hasWord(c.header, timeWords)))
 	})
 	if len(clocks) == 0 {
 		return candidates, nil
@@ -111,10 +103,10 @@ func (p *planner) newUnclearClockError(date *column, clockIndexes []int) error {
 		date.header, p.listHeaders(clockIndexes))
 }
 
-// mayLackClockColumn reports whether all times are dates without a time of day, and --time-column does not confirm that.
+// mayLackClockColumn reports whether all times are at midnight, and neither --time-column nor the layout of an export confirms that.
 func (p *planner) mayLackClockColumn() bool {
 	date := &p.columns[p.timeColumn]
-	return len(p.options.TimeColumns) == 0 && p.clockColumn < 0 && date.dateCount > 0 && !date.dates.hasClocks
+	return len(p.options.TimeColumns) == 0 && p.clockColumn < 0 && date.dateCount > 0 && !date.dates.hasDaytime && !p.isGuarded
 }
 
 // planTimes settles the unit, the date order and the zone of the time column.

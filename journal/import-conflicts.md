@@ -1,0 +1,42 @@
+# An import and the stored values
+
+The problem: a repeated import undid corrections. Receipts in the user's cache directory tried to infer whether a stored value was later than the file's.
+Five rounds of fixes left four known failures: an edited file, another machine, a restore, and an interruption between two duplicates. No machine has that information.
+
+| Option | Result |
+|---|---|
+| More receipts, or receipts in the cluster | An edited file is still a new file, with old and new rows |
+| Insert-if-absent on the server | The safety argument for segments needs blind overwrites |
+| Compare each batch just before it is sent | Cannot promise "writes nothing", and meets the import's own earlier duplicates |
+| Compare everything before the first write, and stop at a difference (chosen) | The result depends on the files and the cluster alone. A corrected file needs a flag |
+
+## How it stays cheap and bounded
+
+- The pass that counts duplicates now precedes the upload. It gives each duplicate's final value, which alone is compared and written.
+- One `latest` query per 8 KiB of selector gives each series' last stored time within the files' range. Only earlier readings are compared, so a first import reads nothing else.
+- The rest is compared in windows of about a million readings. The result, one bit per reading, waits in an unlinked file, with a hash of each block in case the input changes.
+- Ten corrections over a year must not read the year. Fixed clusters of times need the stored density, which is unknown, and `count` skips strings.
+  So a query is abandoned once it has returned four times the compared readings plus 20,000, and its times are split 16 ways.
+  A 10-minute file against 2 Hz data still reads nearly all of its range.
+- Numbers are compared by value, or a live `4i` would conflict with every `4` of a CSV file.
+
+A resumed import compares the unacknowledged blocks again. Reusing the first comparison would keep all batch IDs, but would overwrite what others wrote in between.
+
+## Measurements
+
+One node of 0.5.0 with 6 shards on one core, and the importer on that core and one more. The machine had a load average of about 45 on 32 cores. Old and new ran alternately; wall seconds:
+
+| Job | 0.5.0 | Comparison |
+|---|---|---|
+| First import of a CSV file, 18 million readings | 6.04, 6.06, 6.67 | 6.49, 5.59, 6.30 |
+| First import of line protocol, 9 million readings | 2.27, 2.35, 2.68 | 2.91, 3.02, 3.60 |
+| The CSV file again (one run) | 80.7, 441 MB | 26.3, 270 MB |
+| The line protocol again (one run) | 42.1, 413 MB | 16.8, 268 MB |
+
+The CSV file had no `--measurement`, and the check of its series now shares the pass for duplicates. Line protocol pays for one more parse.
+
+## What remains
+
+- A write by another client between the comparison and the upload can be overwritten. The two are concurrent, so either order is legal.
+- Beyond 4 million readings out of time order, duplicates are unknown. They are written in order, but a second run reports the earlier ones as conflicts, and `keep` after an interruption can keep one.
+- If the cluster refuses the later of two duplicate rows for its series limit, neither value is stored. The refused row is reported.

@@ -1,0 +1,48 @@
+# Zones, comments and last rows without interpreting prose
+
+The problem: a dozen regular expressions read column names and comments as English. Each review found wording that they misread, and some stops had no flag that cleared them.
+`Ortszeit statt UTC` was read as UTC, and the right `--time-zone` was refused. Sections under `# WEA 1 Nord` and `# WEA 2 Sued` merged.
+A complete file that ended in `7/15/2024 0:00` lost that row, because the time was the shortest.
+
+## Zones
+
+| Option | Result |
+|---|---|
+| More patterns for negation, Britain and Windows | The previous release had to revert one |
+| Only `--time-zone` sets a zone | `Time (UTC)` and the Kelmarsh file would need a flag |
+| A bare `--time-zone` always wins | In a command with several files, the flag that one needs silently shifts another that says `Time (UTC)` |
+| An allowlist; the flag must agree with every token; `--time-column` with `--time-zone` overrides (chosen) | Unknown wording stops, and every stop has a flag |
+
+Agreement with *any* token would accept UTC for `Time (CET not UTC)`. The message recommends no zone, since the text may negate its token.
+The cost: `Time (GMT/BST)` and `time_utc_plus_1` need both flags, and `MQTT_time` below a zone line needs one. Adding known words is safe, and `recorded_at_utc` got its words at once.
+A stated zone used to precede the flag when another file of the command needed the flag. That now stops, so that no flag is silently ignored.
+
+## Text between rows
+
+Any text between two data rows stops the import, whatever it says, and `--skip-comments` clears the stop. The lack of such a flag was the earlier objection.
+A damaged row must still be rejected rather than stop the import, so the test is structural: it has a date, a time that starts with a digit, or a full set of cells with a number or without a time.
+A line like `Turbine,2` in a table of two columns therefore counts as a damaged row: it is reported, with exit status 1, but stops nothing.
+Concatenated files whose preambles differ, if only in the export date, now need the flag.
+
+## The last row
+
+Tests of length, suffix and offset became one comparison of token sequences. Seven spellings of six times, cut at every byte, give no accepted cut and no rejected complete time.
+The plain rule missed `10:10:00.000000` cut before the offset that earlier rows without a fraction have, so times are also compared without the fraction.
+It now rejects a complete `+06` after `+05:30`, which is ambiguous.
+
+A cut value or tag has the bytes of a complete file, and ordinary files lack the final line break, so it is stored with a notice. `--growing` is exact.
+A read lease can detect a local writer, but needs ownership and misses copies. Modification times fail both ways. Neither was built.
+
+## Hours in words
+
+`10 bis 11 Uhr` beside dates that end in `00:00` became a tag. The stop for dates without a time of day now applies whenever all times are at midnight, except in the layout of an export, and also with `--tags`.
+That replaced a search for hours within text, which stopped at `Stopped for 2h`.
+
+## The schema
+
+`--print-schema` prints every decision, and `--schema` turns them back into flags, so there is one planner. Types and required tags, which have no flag, are applied in one step of it.
+Every accepted case of the layout tests, and every random table, is imported again from its printed schema and must give the same rows.
+A schema's time column does not count as `--time-column`: otherwise last month's zone would silently override a file that states another.
+The roles of columns are still inferred from their names. Removing that would make ordinary files need `--tags`.
+
+The four real files and 193 variants gave the same summaries and exit statuses as 0.5.0 in dry runs, with and without flags.
