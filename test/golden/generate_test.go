@@ -117,15 +117,25 @@ func expireReadings(t *testing.T, cluster *harness.Cluster) {
 	requireNoError(t, err)
 }
 
+func requireNewArchive(t *testing.T, path string) {
+	t.Helper()
+	if _, err := os.Stat(path); err == nil {
+		t.Fatalf("%s exists; the archive of a released format must not change", path)
+	}
+}
+
+func createArchive(t *testing.T, path, directory string) {
+	t.Helper()
+	runTar(t, "-czf", path, "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", directory, ".")
+}
+
 // TestGenerate writes a directory with merged and flushed segments, a base manifest, a tombstone, expired
 // readings, entries that are only in the write-ahead log, a batch ID in each kind of file, and a token.
 func TestGenerate(t *testing.T) {
 	if *archivePath == "" {
 		t.Skip("-golden-archive is not set")
 	}
-	if _, err := os.Stat(*archivePath); err == nil {
-		t.Fatalf("%s exists; the archive of a released format must not change", *archivePath)
-	}
+	requireNewArchive(t, *archivePath)
 	cluster, node := newCluster(t)
 	written := model{rand.New(rand.NewPCG(1, 1)), map[readingKey]any{}}
 	expected := expectation{Batches: map[string]string{}, HasExpiredSeries: true}
@@ -195,5 +205,5 @@ func TestGenerate(t *testing.T) {
 	encoded, err := json.MarshalIndent(expected, "", "  ")
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, expectationFile), encoded, 0o644))
-	runTar(t, "-czf", *archivePath, "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", node.DataDirectory, ".")
+	createArchive(t, *archivePath, node.DataDirectory)
 }

@@ -1,4 +1,4 @@
-// Package golden starts a node on data directories that earlier versions wrote.
+// Package golden checks this version against the data directories, backups and parser decisions of earlier ones.
 package golden
 
 import (
@@ -110,36 +110,60 @@ func (e expectation) requireReadings(t *testing.T, baseURL string) {
 	}
 }
 
-func TestEarlierDataDirectoriesOpen(t *testing.T) {
-	archives, err := filepath.Glob("testdata/format-*.tar.gz")
+// requireBatchesApplyOnce repeats each batch, which must not undo its correction.
+func (e expectation) requireBatchesApplyOnce(t *testing.T, baseURL string) {
+	t.Helper()
+	for batchID, lines := range e.Batches {
+		writeLines(t, baseURL, batchID, lines)
+	}
+	e.requireReadings(t, baseURL)
+}
+
+// extractArchive unpacks archive into directory, and returns its expectation.
+func extractArchive(t *testing.T, archive, directory string) (expected expectation) {
+	t.Helper()
+	requireNoError(t, os.MkdirAll(directory, 0o755))
+	runTar(t, "-xzf", archive, "-C", directory)
+	encoded, err := os.ReadFile(filepath.Join(directory, expectationFile))
+	requireNoError(t, err)
+	requireNoError(t, json.Unmarshal(encoded, &expected))
+	return expected
+}
+
+func addToken(baseURL, token string) string {
+	return strings.Replace(baseURL, "://", "://user:"+token+"@", 1)
+}
+
+// forEachArchive runs a subtest for each file of testdata that matches pattern.
+func forEachArchive(t *testing.T, pattern string, run func(t *testing.T, archive string)) {
+	archives, err := filepath.Glob(filepath.Join("testdata", pattern))
 	if len(archives) == 0 {
-		t.Fatalf("testdata holds no archive (error: %v)", err)
+		t.Fatalf("testdata holds no %s (error: %v)", pattern, err)
 	}
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			cluster, node := newCluster(t)
-			requireNoError(t, os.MkdirAll(node.DataDirectory, 0o755))
-			runTar(t, "-xzf", archive, "-C", node.DataDirectory)
-			var expected expectation
-			encoded, err := os.ReadFile(filepath.Join(node.DataDirectory, expectationFile))
-			requireNoError(t, err)
-			requireNoError(t, json.Unmarshal(encoded, &expected))
-			baseURL := strings.Replace(node.URL, "://", "://user:"+expected.Token+"@", 1)
-
-			// The second start reads what this version has added to the directory.
-			for range 2 {
-				node.Start()
-				cluster.WaitUntilReady()
-				if result := client.Write(node.URL, apiclient.WriteRequest{}); result.Status != http.StatusUnauthorized {
-					t.Fatalf("write without the token: %+v, expected status 401", result)
-				}
-				expected.requireReadings(t, baseURL)
-				for batchID, lines := range expected.Batches {
-					writeLines(t, baseURL, batchID, lines)
-				}
-				expected.requireReadings(t, baseURL)
-				node.Stop()
-			}
+			t.Parallel()
+			run(t, archive)
 		})
 	}
+}
+
+func TestEarlierDataDirectoriesOpen(t *testing.T) {
+	forEachArchive(t, "format-*.tar.gz", func(t *testing.T, archive string) {
+		cluster, node := newCluster(t)
+		expected := extractArchive(t, archive, node.DataDirectory)
+		baseURL := addToken(node.URL, expected.Token)
+
+		// The second start reads what this version has added to the directory.
+		for range 2 {
+			node.Start()
+			cluster.WaitUntilReady()
+			if result := client.Write(node.URL, apiclient.WriteRequest{}); result.Status != http.StatusUnauthorized {
+				t.Fatalf("write without the token: %+v, expected status 401", result)
+			}
+			expected.requireReadings(t, baseURL)
+			expected.requireBatchesApplyOnce(t, baseURL)
+			node.Stop()
+		}
+	})
 }
