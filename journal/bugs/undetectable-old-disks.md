@@ -33,5 +33,8 @@ So B still missed the evidence if A reported before C did, and then stayed silen
 | `ErrLacksCommit` is checked only at the vouch | Reproduced: a second vouch before C's report made B forget the commit that A had reported, and C won. A vouch now lowers the floor to that commit, and no further. That costs a true vouch nothing but follower reads until a leader exists | `TestVouchedReplicaKeepsAReportedCommit`, `TestVouchedReplicaElectsTheHolderOfAReportedCommit` |
 | A learner on an old disk around its promotion | No bug in 90 combinations of copy, loss, reporters and voters. The short poll needs the present leader's report, which shows any promotion that can commit. The Spin model has the rule too | `TestLearnerOnAnOldDiskElectsNoLogWithoutACommit` |
 
-**What remains.** A vote's lineage is not stored, so the voter's present record stands in. If C's only evidence is its vote, and A has polled C but died before it reported to B again, B misses it (`TestKnownIssueLateVoteEvidenceIsMissed`). So it does if two fingerprints collide, once in 255.
+**A vote's lineage** was at first not stored, and the voter's present record stood in. If C's only evidence was its vote, and A had polled C but died before it reported to B again, B missed it.
+Two attributes of the hard state now hold the vote's term and lineage, about 20 bytes (`TestLateEvidenceProvesTheLossOfASilentReplica`). The term is there because 0.5.0 keeps unknown attributes across later votes.
+
+**What remains.** B misses the evidence if two fingerprints collide, once in 255. Sending the whole lineage would change the report's format, and the neighboring history, in which C never voted, stays undetectable.
 Awaiting A's next report in that case is the regression above. A learner beside an even number of voters still awaits all of them, because its forgotten vote could decide an election (`TestKnownIssueLearnerOfFourVotersAwaitsADeadOne`).

@@ -100,6 +100,7 @@ func (r *Replica) handleVoteRequest(m *Message) {
 	}
 	if isCurrent && (r.hard.Vote == 0 || r.hard.Vote == m.From) {
 		r.hard.Vote = m.From
+		r.hard.Candidate = CandidateRecord{r.hard.Term, r.findPeerLineage(m.From)}
 		r.hardChanged = true
 		r.resetElectionDeadline()
 		r.sendAfterSync(Message{Kind: MessageVoteResponse, To: m.From, Nonce: m.Nonce, Flag: true})

@@ -24,10 +24,18 @@ const (
 	LossProven
 )
 
+// CandidateRecord is the lineage under which a candidate asked for a vote in Term.
+type CandidateRecord struct {
+	Term    topology.Term
+	Lineage uint64
+}
+
 // HardState is what a replica persists besides its log.
 type HardState struct {
 	Term topology.Term
 	Vote topology.ReplicaID
+	// Candidate describes the last vote that this replica has granted to a peer. It applies only if its term is Term.
+	Candidate CandidateRecord
 	// Recovering is set while the disk may lack something that the replica promised.
 	Recovering bool
 	// DataLoss is LossUnproven unless Recovering is set.
@@ -51,6 +59,8 @@ const (
 	attributeOwnTokenValue
 	attributePeerTokenOwner
 	attributePeerTokenValue
+	attributeCandidateTerm
+	attributeCandidateLineage
 )
 
 // Append appends the encoding of h to dst.
@@ -60,6 +70,8 @@ func (h *HardState) Append(dst []byte) []byte {
 		{attributeMachine, h.Machine},
 		{attributeOwnTokenHolder, uint64(h.OwnToken.Replica)},
 		{attributeOwnTokenValue, h.OwnToken.Value},
+		{attributeCandidateTerm, uint64(h.Candidate.Term)},
+		{attributeCandidateLineage, h.Candidate.Lineage},
 	}
 	pairs = slices.DeleteFunc(pairs, func(pair Lineage) bool { return pair.Number == 0 })
 	for _, token := range h.PeerTokens {
@@ -88,6 +100,10 @@ func DecodeHardState(decoder *wire.Decoder) HardState {
 			tokenOwner = topology.ReplicaID(pair.Number)
 		case attributePeerTokenValue:
 			h.PeerTokens = append(h.PeerTokens, Token{tokenOwner, pair.Number})
+		case attributeCandidateTerm:
+			h.Candidate.Term = topology.Term(pair.Number)
+		case attributeCandidateLineage:
+			h.Candidate.Lineage = pair.Number
 		default:
 			h.PeerLineages = append(h.PeerLineages, pair)
 		}

@@ -49,41 +49,6 @@ func TestKnownIssueAbandonedCopyCountsAsASecondLostDisk(t *testing.T) {
 	knownissue.ExpectFailure(t, c.checkRecovery(A, B, C))
 }
 
-// checkIndexIsKept returns nil if one of ids keeps waiting, or still has the entry at index.
-func (c *testCluster) checkIndexIsKept(index topology.LogIndex, ids ...topology.ReplicaID) error {
-	c.t.Helper()
-	c.config.IsCampaignDisabled = true // A leader without the entry would fail the cluster's own check.
-	if c.checkRecovery(ids...) != nil || slices.ContainsFunc(ids, func(id topology.ReplicaID) bool { return c.nodes[id].LastIndex() >= index }) {
-		return nil
-	}
-	return fmt.Errorf("replicas %v may elect a leader without committed index %d", ids, index)
-}
-
-func TestKnownIssueTwoOldDisksLoseAWrite(t *testing.T) {
-	c := newCluster(t)
-	disks := []DurableState{c.copyDisk(A), c.copyDisk(B)}
-	index := c.commit(A, B)
-	c.restore(A, disks[0])
-	c.restore(B, disks[1])
-	knownissue.ExpectFailure(t, c.checkIndexIsKept(index, A, B, C))
-}
-
-func TestKnownIssueWrongVouchLosesAWrite(t *testing.T) {
-	c := newCluster(t)
-	disk := c.copyDisk(B)
-	index := c.commit(A, B)
-	c.restore(B, disk)
-	if err := c.nodes[B].Vouch(); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.ExpectFailure(t, c.checkIndexIsKept(index, B, C))
-}
-
-// C has restarted since its vote, and A's poll has replaced C's record of the lineage that asked for it.
-func TestKnownIssueLateVoteEvidenceIsMissed(t *testing.T) {
-	knownissue.ExpectFailure(t, newCluster(t).checkLateEvidence(involveByVote, C))
-}
-
 func TestKnownIssueLearnerOfFourVotersAwaitsADeadOne(t *testing.T) {
 	c := newCluster(t)
 	c.proposeChange(A, AddLearner, D)

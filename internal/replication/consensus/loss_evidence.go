@@ -35,7 +35,11 @@ type commitNotice struct {
 func (r *Replica) describeEvidence() (flags uint64) {
 	for index, id := range r.committedMembership().Voters {
 		if r.hard.Vote == id {
-			flags |= reportProvesTerm<<index | uint64(computeFingerprint(r.findPeerLineage(id)))<<termFingerprintShift
+			lineage := r.findPeerLineage(id) // For a vote that release 0.5.0 has stored.
+			if r.hard.Candidate.Term == r.hard.Term {
+				lineage = r.hard.Candidate.Lineage
+			}
+			flags |= reportProvesTerm<<index | uint64(computeFingerprint(lineage))<<termFingerprintShift
 		}
 		if r.lastNotice.leader == id && r.lastNotice.index == r.commit {
 			flags |= reportProvesCommit<<index | uint64(computeFingerprint(r.lastNotice.lineage))<<commitFingerprintShift

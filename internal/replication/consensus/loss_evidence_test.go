@@ -172,6 +172,7 @@ func TestLateEvidenceProvesTheLossOfASilentReplica(t *testing.T) {
 		"commit notice":                  {involveByCommitNotice, nil},
 		"commit notice, and A polling C": {involveByCommitNotice, []topology.ReplicaID{C}},
 		"vote":                           {involveByVote, nil},
+		"vote, and A polling C":          {involveByVote, []topology.ReplicaID{C}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if err := newCluster(t).checkLateEvidence(test.involveC, test.listeners...); err != nil {

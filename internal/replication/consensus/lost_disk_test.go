@@ -226,7 +226,7 @@ func TestReplicasThatHoldEachOthersTokensRestart(t *testing.T) {
 
 func TestHardStateSurvivesEncoding(t *testing.T) {
 	expected := HardState{
-		Term: 1, Vote: B, Recovering: true, DataLoss: LossProven, Lineage: 2, PeerLineages: []Lineage{{B, 3}},
+		Term: 1, Vote: B, Candidate: CandidateRecord{1, 4}, Recovering: true, DataLoss: LossProven, Lineage: 2, PeerLineages: []Lineage{{B, 3}},
 		Machine: 4, OwnToken: Token{B, 5}, PeerTokens: []Token{{B, 6}, {C, 7}},
 	}
 	decoder := wire.NewDecoder(expected.Append(nil))
