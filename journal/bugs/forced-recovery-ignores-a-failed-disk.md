@@ -14,6 +14,6 @@
 
 **Cost.** The response has the new field `disk_refusal`.
 
-**What remains.** The operator must still stop the node (`TestKnownIssueForcedRecoveryNeedsTheNodeOfAFailedDiskStopped`).
+**What remains.** The operator must still stop the node (`TestForcedRecoveryNeedsTheNodeOfAFailedDiskStopped`).
 
 **A gap in the first fix.** It skipped shards without any working voter, so a lost node beside two full disks, or a full single node, still gave `degraded` and "No shard has lost its majority" (another independent model's test). They are reported too now. If no running node can write, the remedy does not suggest stopping one.

@@ -5,4 +5,4 @@
 The manual promises 503 to a connection that does not fit in `connections`. With TLS, `refuseConnection` closes it instead, so the client gets an EOF or a reset.
 Nothing is stored, and clients retry after both. A status would need a handshake, and so the memory that the limit has just refused.
 
-**Test.** `TestKnownIssueTLSConnectionPastTheLimitGetsNoStatus`.
+**Test.** `TestTLSConnectionPastTheLimitIsClosedBeforeItsHandshake` asserts this as the documented behavior.

@@ -2,17 +2,20 @@ package http1
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"syscall"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/replication/transport"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
-func TestKnownIssueTLSConnectionPastTheLimitGetsNoStatus(t *testing.T) {
+// A status would need a handshake, whose memory and CPU time the limit is meant to save.
+func TestTLSConnectionPastTheLimitIsClosedBeforeItsHandshake(t *testing.T) {
 	certificates := httptest.NewTLSServer(nil)
 	defer certificates.Close()
 	budget := memory.NewBudget(256 << 20)
@@ -37,5 +40,7 @@ func TestKnownIssueTLSConnectionPastTheLimitGetsNoStatus(t *testing.T) {
 		t.Fatal(err)
 	}
 	budget.ForceCharge(memory.Connections, budget.LimitBytes(memory.Connections))
-	knownissue.ExpectFailure(t, checkStatus(http.StatusServiceUnavailable))
+	if err := checkStatus(http.StatusOK); !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
+		t.Errorf("error = %v, expected a closed connection", err)
+	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // The emptied survivor takes the founders for its membership, so its own poll never finds the loss.
@@ -205,13 +204,16 @@ func TestFailedDiskThatAMajorityNeedsIsNamed(t *testing.T) {
 	}
 }
 
-// n3 is lost, and n2 runs on a failed disk.
-func TestKnownIssueForcedRecoveryNeedsTheNodeOfAFailedDiskStopped(t *testing.T) {
-	observed := observeFounders(replicaReport{LastIndex: 9, LastTerm: 2, IsLeader: true}, replicaReport{LastIndex: 8, LastTerm: 2})
-	observed.reports[2].DiskFailure = "input/output error"
-	var result error
-	if plan := planForcedRecovery(observed); !slices.ContainsFunc(plan, func(recovery ForcedRecovery) bool { return recovery.Shard == "0" }) {
-		result = fmt.Errorf("the plan is %+v, expected it to list shard 0", plan)
+// n3 is lost, and n2 runs on a failed disk. Its replica cannot be fenced, and could form a majority with a returning n3.
+func TestForcedRecoveryNeedsTheNodeOfAFailedDiskStopped(t *testing.T) {
+	leader := replicaReport{LastIndex: 9, LastTerm: 2, IsLeader: true}
+	running := observeFounders(leader, replicaReport{LastIndex: 8, LastTerm: 2})
+	running.reports[2].DiskFailure = "input/output error"
+	leader.IsLeader = false // It steps down without a majority.
+	for observed, expected := range map[*observation]bool{running: false, observeFounders(leader): true} {
+		plan := planForcedRecovery(observed)
+		if actual := slices.ContainsFunc(plan, func(recovery ForcedRecovery) bool { return recovery.Shard == "0" }); actual != expected {
+			t.Errorf("with %d reports the plan %+v lists shard 0: %t, expected %t", len(observed.reports), plan, actual, expected)
+		}
 	}
-	knownissue.ExpectFailure(t, result)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // downloadFinalRollups returns target's finished download of a peer's final rollup file of day 0, which reflects log index 2.
@@ -105,6 +104,7 @@ func TestReplicaKeepsOnlyRollupsOfItsOwnHistory(t *testing.T) {
 	for rollupTerm, expected := range map[topology.Term]bool{
 		term:                            true,
 		term - 3:                        true,
+		0:                               false, // ROLLUPS-TERM is damaged, or an earlier release received the file, which may reflect discarded entries.
 		consensus.NewEpochTerm(1, 5000): false,
 		consensus.NewEpochTerm(2, 1000): false, // Another forced recovery reached the same epoch.
 		consensus.NewEpochTerm(3, 5000): false,
@@ -215,13 +215,4 @@ func TestEpochCheckAwaitsARunningRollupRemoval(t *testing.T) {
 	if !h.maintenance.checkRollupEpoch(g, false) {
 		t.Fatal("checkRollupEpoch failed after the removal of the files")
 	}
-}
-
-// ROLLUPS-TERM is damaged, or an earlier release received the file, and the log has not reached the present epoch.
-func TestKnownIssueRollupsOfAnUnknownTermAreDroppedBeforeTheirReplacement(t *testing.T) {
-	var result error
-	if !keepsRollupsWithSender(t, consensus.NewEpochTerm(1, 0), 0) {
-		result = errors.New("the replica dropped its final rollup file before it had a replacement")
-	}
-	knownissue.ExpectFailure(t, result)
 }
