@@ -29,6 +29,29 @@ A known token costs one SHA-256 block and a map lookup: 156 to 186 ns, or 316 to
 
 Asking every client for a certificate would make browsers prompt, so the HTTP listener asks only clients whose server name indication is the members' fixed name.
 
+## Turning tokens on without TLS
+
+Release 0.5.0 let one node miss the announcement of the first token if its port refused connections, and covered paused nodes with a pause detector and a lease of one second
+([the bug](bugs/node-without-token-record.md)). A firewall that rejects connections defeated the first guess.
+
+| Option | Verdict |
+|---|---|
+| Enforcement only by a flag such as `--require-tokens` | A script that creates a token and expects a closed cluster would silently get an open one. Beside the chosen rule the flag adds nothing, and a new cluster with it has no way to its first token |
+| Commit the token, and then wait for every node | A failure would leave a cluster that is closed on some nodes, and an HTTP client without the secret |
+| **Every node saves the announcement before the token is committed** | Chosen. No kind of network error is an exception, and a node with the announcement asks the metadata group for each request, so no clock is involved |
+
+The pause detector, the lease, and the confirmation before each admin request are gone. The cost is that a stopped node must be started or removed first.
+The confirmation after a start stays: a first plan deleted it too, but a disk copy from before the announcement is within the fault model, and such a node would be open.
+
+## Secrets and revocations
+
+The command generates the secret and sends its hash, so a repetition is idempotent and no response holds a secret. Sending the secret itself would let the node check its form, but proxies log URLs.
+A node therefore accepts a known secret of any form. After a lost response the repetition may get 401, because the change has ended the caller's access; the command then lists the tokens with the new secret.
+A request without the hash still gets a generated secret that a lost response loses. Deriving it from the caller's token would let a leaked token predict its replacement.
+
+A cut-off node cannot tell a revocation from none, and a lease would stop all writes while the metadata group is down. So `token revoke` reports the nodes that have not saved it.
+HTTP keeps status 200, since the revocation is committed. The record keeps the last 256 revoked IDs, so that a repetition is not refused like a misspelled ID.
+
 ## DNS rebinding
 
 The peer port looked safe from web pages, because its custom headers need a preflight. After rebinding a page is same-origin, and needs none.

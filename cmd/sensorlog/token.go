@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -21,23 +23,66 @@ type tokenCommand struct {
 	Create tokenCreateCommand `cmd:"" help:"Create a token and print it. From the first token on, every node requires tokens."`
 	List   tokenListCommand   `cmd:"" help:"List the tokens, without their secrets."`
 	Rotate tokenRotateCommand `cmd:"" help:"Print a replacement for a token. Both work until the overlap ends."`
-	Revoke tokenRevokeCommand `cmd:"" help:"Delete a token."`
+	Revoke tokenRevokeCommand `cmd:"" help:"Delete a token. Fails unless every node has saved that."`
 }
 
-// printIssuedToken posts form to path, and prints nothing but the new secret on stdout.
-func (f clientFlags) printIssuedToken(ctx context.Context, path string, form url.Values) (secret string, err error) {
-	body, err := f.prepareMetadataChange(ctx).sendRequest(ctx, http.MethodPost, path, form, operationTimeout)
-	if err != nil {
-		return "", err
-	}
-	defer body.Close()
+// issueToken generates a secret, posts form with its hash to path, and prints nothing but the secret on stdout.
+// No response holds the secret, so none can lose it: it is also printed if the outcome stays unknown.
+func (f clientFlags) issueToken(ctx context.Context, path string, form url.Values) error {
+	secret := security.GenerateSecret()
+	form.Set("sha256", security.HashSecret(secret))
 	var issued security.IssuedToken
-	if err := json.NewDecoder(body).Decode(&issued); err != nil {
-		return "", err
+	err := f.changeMap(ctx, http.MethodPost, path, form, &issued)
+	if isRefusal(err) && !errors.Is(err, errOutcomeUnknown) && strings.Contains(err.Error(), `"sha256"`) {
+		// During an upgrade, a node of release 0.5.0 refuses the parameter, and generates the secret itself.
+		if overlap, parseErr := model.ParseDuration(form.Get("overlap")); parseErr == nil && overlap == 0 {
+			return fmt.Errorf("%w; a lost response of that release would lose the secret, so use an upgraded node or a longer --overlap", err)
+		}
+		form.Del("sha256")
+		if err = f.changeMap(ctx, http.MethodPost, path, form, &issued); err != nil {
+			return err
+		}
+		secret = issued.Secret
 	}
-	fmt.Fprintf(os.Stderr, "Created token %s with the role %s. It cannot be shown again.\n", issued.ID, issued.Roles)
-	_, err = fmt.Println(issued.Secret)
-	return issued.Secret, err
+	isUnknown := errors.Is(err, errOutcomeUnknown)
+	if isUnknown && f.isTokenValid(ctx, secret) {
+		err = nil
+	}
+	id := security.ComputeTokenID(secret)
+	switch {
+	case err == nil:
+		fmt.Fprintf(os.Stderr, "Created token %s. It cannot be shown again.\n", id)
+	case isUnknown:
+		err = fmt.Errorf("%w; keep the printed secret, which is valid if `sensorlog token list` shows %s, or accepts it as --token", err, id)
+	default:
+		return err
+	}
+	if len(issued.UnconfirmedNodes) > 0 { // An exit status of 1 would make a script discard the secret.
+		fmt.Fprintf(os.Stderr, "Warning: the old token is revoked, but %s\n", describeUnconfirmedNodes(issued.UnconfirmedNodes))
+	}
+	_, printErr := fmt.Println(secret)
+	return errors.Join(err, printErr)
+}
+
+// isTokenValid reports whether a node lists the token of secret. It also tries secret as the credential,
+// since a first token or a rotation may have ended the access that f had.
+func (f clientFlags) isTokenValid(ctx context.Context, secret string) bool {
+	return slices.ContainsFunc([]string{f.Token, secret}, func(credential string) bool {
+		f.Token = credential
+		tokens, _ := f.fetchTokens(ctx) // Without a list, the outcome stays unknown.
+		return slices.ContainsFunc(tokens, func(token security.Token) bool { return token.ID == security.ComputeTokenID(secret) })
+	})
+}
+
+func (f clientFlags) fetchTokens(ctx context.Context) ([]security.Token, error) {
+	var result struct{ Tokens []security.Token }
+	err := f.callAdmin(ctx, http.MethodGet, tokensPath, statusTimeout, &result)
+	return result.Tokens, err
+}
+
+func describeUnconfirmedNodes(names []string) string {
+	return fmt.Sprintf("these nodes have not saved that, and may accept it until they are reconnected: %s; "+
+		"start or remove them, and run `sensorlog token revoke` with its ID to check again", formatList(names))
 }
 
 type tokenCreateCommand struct {
@@ -47,20 +92,19 @@ type tokenCreateCommand struct {
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context) error {
-	_, err := c.printIssuedToken(ctx, tokensPath, url.Values{"roles": {c.Role.String()}, "description": {c.Description}})
-	return err
+	return c.issueToken(ctx, tokensPath, url.Values{"roles": {c.Role.String()}, "description": {c.Description}})
 }
 
 type tokenListCommand struct{ clientFlags }
 
 func (c *tokenListCommand) Run(ctx context.Context) error {
-	var result struct{ Tokens []security.Token }
-	if err := c.callAdmin(ctx, http.MethodGet, tokensPath, statusTimeout, &result); err != nil {
+	tokens, err := c.fetchTokens(ctx)
+	if err != nil {
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tROLE\tCREATED\tEXPIRES\tDESCRIPTION")
-	for _, token := range result.Tokens {
+	for _, token := range tokens {
 		expiry := "never"
 		if !token.ExpiresAt.IsZero() {
 			expiry = token.ExpiresAt.Format(time.RFC3339)
@@ -77,25 +121,7 @@ type tokenRotateCommand struct {
 }
 
 func (c *tokenRotateCommand) Run(ctx context.Context) error {
-	path := tokensPath + "/" + url.PathEscape(c.ID)
-	if overlap, err := model.ParseDuration(c.Overlap); err == nil && overlap == 0 && c.ID == security.ComputeTokenID(c.Token) {
-		return c.replaceOwnToken(ctx, path)
-	}
-	_, err := c.printIssuedToken(ctx, path+"/rotate", url.Values{"overlap": {c.Overlap}})
-	return err
-}
-
-// replaceOwnToken revokes f.Token, whose resource is path, only after its replacement is printed.
-// Otherwise a lost response could leave the operator without an admin token.
-func (f clientFlags) replaceOwnToken(ctx context.Context, path string) (err error) {
-	f.Token, err = f.printIssuedToken(ctx, path+"/rotate", nil)
-	if err != nil {
-		return fmt.Errorf("%w; the old token was not revoked, but may expire in one day, so repeat the command", err)
-	}
-	if err := f.callAdmin(ctx, http.MethodDelete, path, operationTimeout, new(any)); err != nil {
-		return fmt.Errorf("the printed token is valid, but the old one may be too; use the printed one for `sensorlog token revoke`: %w", err)
-	}
-	return nil
+	return c.issueToken(ctx, tokensPath+"/"+url.PathEscape(c.ID)+"/rotate", url.Values{"overlap": {c.Overlap}})
 }
 
 type tokenRevokeCommand struct {
@@ -104,5 +130,15 @@ type tokenRevokeCommand struct {
 }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context) error {
-	return c.callAdmin(ctx, http.MethodDelete, tokensPath+"/"+url.PathEscape(c.ID), operationTimeout, new(any))
+	var result struct {
+		UnconfirmedNodes []string `json:"unconfirmed_nodes"`
+	}
+	// A revocation needs no precondition: a late copy undoes nothing, and no other change should make it fail.
+	err := c.sendChange(ctx, true, func(node clientFlags) error {
+		return node.callAdmin(ctx, http.MethodDelete, tokensPath+"/"+url.PathEscape(c.ID), operationTimeout, &result)
+	})
+	if err == nil && len(result.UnconfirmedNodes) > 0 {
+		return fmt.Errorf("token %s is revoked, but %s", c.ID, describeUnconfirmedNodes(result.UnconfirmedNodes))
+	}
+	return err
 }

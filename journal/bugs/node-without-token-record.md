@@ -1,5 +1,7 @@
 # A node that missed the first token was open
 
+This describes the fix in 0.5.0. [A simpler rule](../security.md#turning-tokens-on-without-tls) has replaced its exception for a stopped node, its lease and its pause detector, with their tests.
+
 **Found by** an independent model's reading of the access checks, reproduced on real processes.
 
 **Symptom.** Without TLS, a node that was down while the first token was created, or whose `cluster-map` was damaged, started without tokens. An anonymous `POST /api/v1/tokens` waited for the peers and got an admin token for the whole cluster.
@@ -33,7 +35,7 @@
 
 A permanent lease was rejected: follower reads must work without any peer. Requiring all nodes would let a stopped one keep the whole cluster open.
 
-**What remains.** A firewall that rejects connections looks like a stopped process (`TestKnownIssueNodeBehindAFirewallMissesTheFirstToken`). A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.
+**What remains.** A firewall that rejects connections looks like a stopped process. A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.
 A node that is cut off accepts a revoked token. It sees the same as if nothing had been revoked, where it must serve follower reads, and a revocation must not fail for a dead machine.
 
 **Cost.** The first token needs every node but a stopped one, so a machine that is off must be removed first. On a cluster without tokens, a lone node refuses remote admin requests, and after a restart the remote status too. An admin request waits up to 2 s on an isolated node.

@@ -18,5 +18,5 @@ With real processes and a peer that started 1.3 s late, the answers came after 3
 **Wrong guesses.** That the deadline counted ticks; that new connections waited for the growth of the descriptor table; that single cores stalled. Probes of the last two saw no delay over 0.3 s.
 Tracing each request then showed that the late handlers had started at once, on old and new connections. The same failures had [a second cause](history-counted-its-own-compression.md).
 
-**Open.** A query's `timeout` also begins after the check, so a shorter one is exceeded by up to 3 s: `TestKnownIssueTokenCheckIgnoresTheQueryTimeout`.
-The parameter may be in the body, which a node does not read before it has checked the token. No fix was tried.
+**Queries.** A `timeout` in the URL now limits the check and the query together (`TestTokenCheckCountsAgainstTheQueryTimeout`).
+One in the body of a POST begins after the check, because a node reads no body before it has checked the token.

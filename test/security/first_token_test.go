@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/harness"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 const createAdminTokenCall = "POST /api/v1/tokens?roles=admin"
@@ -18,12 +17,21 @@ func startClusterWithoutTLS(t *testing.T) *fixture {
 	return &fixture{Cluster: harness.Start(t, harness.Options{}), t: t, client: newClient(nil)}
 }
 
-func TestNodeThatMissedTheFirstTokenIsClosed(t *testing.T) {
+// restoreDiskFromBeforeTheFirstToken creates that token, and kills all nodes.
+func (f *fixture) restoreDiskFromBeforeTheFirstToken(node *harness.Node) (admin string) {
+	node.Stop()
+	diskCopy := node.CopyDisk()
+	node.Start()
+	admin = f.runUntilSuccess(node, "token", "create", "--role", "admin")
+	f.KillAll()
+	node.RestoreDisk(diskCopy)
+	return admin
+}
+
+func TestNodeOnADiskFromBeforeTheFirstTokenIsClosed(t *testing.T) {
 	f := startClusterWithoutTLS(t)
 	lagging := f.Nodes[2]
-	lagging.Kill()
-	admin := f.runCommand(f.Nodes[0], "token", "create", "--role", "admin")
-	f.KillAll()
+	admin := f.restoreDiskFromBeforeTheFirstToken(lagging)
 
 	lagging.Start()
 	f.waitForStatus(lagging, "GET /api/v1/cluster", "", http.StatusOK) // The operator on the node's machine can still diagnose it.
@@ -71,9 +79,7 @@ func computeTokenID(secret string) string {
 func TestEmptiedNodeDoesNotConfirmAMissedFirstToken(t *testing.T) {
 	f := startClusterWithoutTLS(t)
 	emptied, lagging := f.Nodes[1], f.Nodes[2]
-	lagging.Kill()
-	f.runCommand(f.Nodes[0], "token", "create", "--role", "admin")
-	f.KillAll()
+	f.restoreDiskFromBeforeTheFirstToken(lagging)
 	emptied.WipeDisk()
 	lagging.Start()
 	emptied.Start()
@@ -85,41 +91,45 @@ func TestEmptiedNodeDoesNotConfirmAMissedFirstToken(t *testing.T) {
 	}
 }
 
-func TestFirstTokenIsNotCreatedWhileARunningNodeIsCutOff(t *testing.T) {
-	f := &fixture{Cluster: harness.Start(t, harness.Options{Proxies: true}), t: t, client: newClient(nil)}
-	isolated := f.Nodes[2]
-	f.Isolate(isolated)
-	createToken := func(expected int) error {
-		response, err := f.client.Post(f.Nodes[0].URL+"/api/v1/tokens?roles=admin", "", nil)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != expected {
-			return fmt.Errorf("the creation got status %d, expected %d", response.StatusCode, expected)
-		}
-		return nil
+func TestFirstTokenNeedsEveryNode(t *testing.T) {
+	f := &fixture{Cluster: harness.Start(t, harness.Options{Proxies: true, Shards: 1}), t: t, client: newClient(nil)}
+	missing := f.Nodes[2]
+	for _, fault := range []struct{ begin, end func() }{
+		{func() { f.Isolate(missing) }, f.Heal},
+		{missing.Kill, func() { missing.Start() }},
+	} {
+		fault.begin()
+		f.requireFirstTokenRefused(missing)
+		fault.end()
 	}
-	if err := createToken(http.StatusServiceUnavailable); err != nil {
-		t.Fatal(err)
-	}
-	f.Heal()
-	f.WaitUntil("the first token is created", func() error { return createToken(http.StatusOK) })
-	f.Isolate(isolated)
-	if f.checkStatus(isolated, "GET /api/v1/retention", "", http.StatusOK) == nil {
-		t.Fatal("a request without a token got status 200, expected 401 or 503")
+	admin := f.runUntilSuccess(f.Nodes[0], "token", "create", "--role", "admin")
+	joined := f.NewNode()
+	joined.Start()
+	f.waitForStatus(joined, "GET /api/v1/retention", admin, http.StatusOK)
+	f.KillAll()
+	for _, node := range f.Nodes { // Each enforces from its own disk.
+		node.Start()
+		f.waitForStatus(node, "GET /api/v1/retention", admin, http.StatusOK)
+		f.requireStatus(node, "GET /api/v1/retention", "", http.StatusUnauthorized)
+		node.Kill()
 	}
 }
 
-func TestKnownIssueNodeBehindAFirewallMissesTheFirstToken(t *testing.T) {
-	f := &fixture{Cluster: harness.Start(t, harness.Options{Proxies: true}), t: t, client: newClient(nil)}
-	isolated := f.Nodes[2]
-	f.waitForStatus(isolated, "GET /api/v1/retention", "", http.StatusOK)
-	f.RefuseConnections(isolated)
-	f.WaitUntil("the first token is created", func() error {
-		// An attempt can fail, or take effect without an answer, while the metadata group elects a leader.
-		_, _ = f.Nodes[0].Run("token", "create", "--role", "admin")
-		return f.checkStatus(f.Nodes[0], "GET /api/v1/retention", "", http.StatusUnauthorized)
-	})
-	knownissue.ExpectFailure(t, f.checkStatus(isolated, "GET /api/v1/retention", "", http.StatusServiceUnavailable))
+func TestNodeBehindAFirewallPreventsTheFirstToken(t *testing.T) {
+	f := &fixture{Cluster: harness.Start(t, harness.Options{Proxies: true, Shards: 1}), t: t, client: newClient(nil)}
+	f.RefuseConnections(f.Nodes[2])
+	f.requireFirstTokenRefused(f.Nodes[2])
+}
+
+// requireFirstTokenRefused expects that a creation names the node missing, and leaves the cluster as it was.
+func (f *fixture) requireFirstTokenRefused(missing *harness.Node) {
+	f.t.Helper()
+	f.waitForStatus(f.Nodes[0], "GET /api/v1/tokens", "", http.StatusOK) // The metadata group has a leader.
+	output, err := f.Nodes[0].Run("token", "create", "--role", "admin")
+	requireError(f.t, err, "nothing was changed")
+	requireError(f.t, err, missing.Name+"]")
+	if output != "" {
+		f.t.Fatalf("the command printed %q, expected nothing", output)
+	}
+	f.requireStatus(f.Nodes[0], "GET /api/v1/retention", "", http.StatusOK)
 }

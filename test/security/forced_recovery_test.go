@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/harness"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // listRecoveryFromFirstNode erases the other nodes, starts the first, and waits until it lists the metadata group.
@@ -32,36 +31,28 @@ func (f *fixture) runUntilSuccess(node *harness.Node, arguments ...string) (outp
 	return strings.TrimSpace(output)
 }
 
-// createAdminToken first waits for a leader of the metadata group, since a first token whose answer is lost locks the test out.
-func (f *fixture) createAdminToken(node *harness.Node, token string) string {
-	f.waitForStatus(node, "GET /api/v1/tokens", token, http.StatusOK)
-	return f.runUntilSuccess(node, "token", "create", "--role", "admin", "--token", token)
-}
-
 func TestForcedRecoveryWithATokenDoesNotOpenTheCluster(t *testing.T) {
 	f := &fixture{Cluster: harness.Start(t, harness.Options{Shards: 1}), t: t, client: newClient(nil)}
 	survivor := f.Nodes[0]
-	survivor.Kill()
-	token := f.createAdminToken(f.Nodes[1], "")
+	token := f.restoreDiskFromBeforeTheFirstToken(survivor)
 	f.listRecoveryFromFirstNode(token)
 	_, err := survivor.Run("node", "force-recovery", "--confirm", "--token", token)
 	requireError(t, err, "would admit everyone")
 	f.runUntilSuccess(survivor, "node", "force-recovery", "--confirm")
 }
 
-func TestKnownIssueForcedRecoveryRestoresARevokedToken(t *testing.T) {
+func TestForcedRecoveryRestoresOnlyARevocationThatWasReportedAsIncomplete(t *testing.T) {
 	f := &fixture{Cluster: harness.Start(t, harness.Options{Shards: 1}), t: t, client: newClient(nil)}
 	survivor := f.Nodes[0]
-	kept := f.createAdminToken(survivor, "")
-	revoked := f.createAdminToken(survivor, kept)
-	f.waitForStatus(survivor, "GET /api/v1/tokens", revoked, http.StatusOK)
+	kept := f.runCommand(survivor, "token", "create", "--role", "admin")
+	complete := f.runCommand(survivor, "token", "create", "--role", "admin", "--token", kept)
+	incomplete := f.runCommand(survivor, "token", "create", "--role", "admin", "--token", kept)
+	f.runCommand(f.Nodes[1], "token", "revoke", computeTokenID(complete), "--token", kept)
 	survivor.Stop()
-	f.WaitUntil("the token is revoked", func() error {
-		_, _ = f.Nodes[1].Run("token", "revoke", computeTokenID(revoked), "--token", kept) // An attempt can fail during an election.
-		return f.checkStatus(f.Nodes[1], "GET /api/v1/tokens", revoked, http.StatusUnauthorized)
-	})
+	f.revokeWithoutNode(f.Nodes[1], survivor, incomplete, kept)
 	f.listRecoveryFromFirstNode(kept)
 	f.runUntilSuccess(survivor, "node", "force-recovery", "--confirm", "--token", kept)
 	f.waitForStatus(survivor, "GET /api/v1/tokens", kept, http.StatusOK)
-	knownissue.ExpectFailure(t, f.checkStatus(survivor, "GET /api/v1/tokens", revoked, http.StatusUnauthorized))
+	f.requireStatus(survivor, "GET /api/v1/tokens", complete, http.StatusUnauthorized)
+	f.requireStatus(survivor, "GET /api/v1/tokens", incomplete, http.StatusOK)
 }

@@ -45,9 +45,14 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 	for _, route := range routes.routes {
 		handler := func(response http.ResponseWriter, request *http.Request) {
 			startTime := time.Now()
-			if refusal := a.checkRequest(request, route); refusal != nil {
+			limited, cancel := applyQueryTimeout(request, route)
+			defer cancel()
+			if refusal := a.checkRequest(limited, route); refusal != nil {
 				sendRefusal(response, request, refusal)
 				return
+			}
+			if time.Since(startTime) >= minAccessDelay {
+				request = limited
 			}
 			request = attachAccessDelay(request, time.Since(startTime))
 			if route.role == roleAdmin {

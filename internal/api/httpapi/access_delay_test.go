@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -17,7 +16,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // delayedCluster delivers its records after groupDelay from the metadata group, and after peerDelay from another node.
@@ -35,11 +33,16 @@ func (c *delayedCluster) RefreshMap(ctx context.Context) error {
 func (c *delayedCluster) CompareMaps(ctx context.Context) error {
 	return c.deliverMap(ctx, c.peerDelay)
 }
-func (*delayedCluster) ReplicateMap(context.Context) error { return nil }
+func (*delayedCluster) ReplicateMap(context.Context) []string { return nil }
 
 func (c *delayedCluster) UpdateRecord(_ context.Context, key string, change func(string) (string, error)) (err error) {
 	c.records[key], err = change(c.records[key])
+	c.observe(&metadata.Map{Records: c.records})
 	return err
+}
+
+func (c *delayedCluster) ChangeRecord(ctx context.Context, _, key string, change func(string) (string, error)) error {
+	return c.UpdateRecord(ctx, key, change)
 }
 
 func (c *delayedCluster) deliverMap(ctx context.Context, delay time.Duration) error {
@@ -98,7 +101,7 @@ func TestTokenCheckCountsAgainstTheWriteTimeout(t *testing.T) {
 				request := httptest.NewRequest(http.MethodPost, "/write", io.MultiReader(strings.NewReader("m v=1"), delayedEOF(test.uploadTime)))
 				records := map[string]string{}
 				if test.hasToken {
-					issued, err := security.NewTokenStore(&delayedCluster{records: records}, false).Create(t.Context(), security.Admin, "")
+					issued, err := security.NewTokenStore(&delayedCluster{records: records}, false).Create(t.Context(), security.Admin, "", "")
 					if err != nil {
 						t.Fatal(err)
 					}
@@ -121,20 +124,26 @@ func TestTokenCheckCountsAgainstTheWriteTimeout(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTokenCheckIgnoresTheQueryTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		routes := &routeTable{}
-		registerReadRoutes(routes, nil, nil) // No request passes the check.
-		access := &accessControl{tokens: security.NewTokenStore(&delayedCluster{groupDelay: time.Hour, peerDelay: time.Hour}, false)}
-		response, startTime := httptest.NewRecorder(), time.Now()
-		access.buildHandler(routes).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/api/v1/latest?match[]=power&timeout=500ms", nil))
-		if response.Code != http.StatusServiceUnavailable {
-			t.Fatalf("status %d, expected 503: %s", response.Code, response.Body)
+func TestTokenCheckCountsAgainstTheQueryTimeout(t *testing.T) {
+	for _, peerDelay := range []time.Duration{time.Hour, 300 * time.Millisecond} {
+		for _, timeout := range []string{"500ms", "0.5"} {
+			synctest.Test(t, func(t *testing.T) {
+				routes := &routeTable{}
+				routes.add("GET /query", roleRead, func(response http.ResponseWriter, request *http.Request) {
+					select {
+					case <-request.Context().Done():
+					case <-time.After(500 * time.Millisecond): // The query's own timeout.
+					}
+					response.WriteHeader(http.StatusServiceUnavailable)
+				})
+				access := &accessControl{tokens: security.NewTokenStore(&delayedCluster{groupDelay: time.Hour, peerDelay: peerDelay}, false)}
+				response, startTime := httptest.NewRecorder(), time.Now()
+				access.buildHandler(routes).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "http://localhost/query?timeout="+timeout, nil))
+				if duration := time.Since(startTime); response.Code != http.StatusServiceUnavailable || duration != 500*time.Millisecond {
+					t.Errorf("peerDelay %v: status %d after %v, expected 503 after 500ms", peerDelay, response.Code, duration)
+				}
+				time.Sleep(time.Minute) // The token store's calls time out.
+			})
 		}
-		var result error
-		if duration := time.Since(startTime); duration > 500*time.Millisecond {
-			result = fmt.Errorf("the query ended after %v, expected its timeout of 500ms", duration)
-		}
-		knownissue.ExpectFailure(t, result)
-	})
+	}
 }

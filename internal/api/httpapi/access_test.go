@@ -72,7 +72,7 @@ func newAccessFixture(t testing.TB) accessFixture {
 }
 
 func (f accessFixture) createSecret(t testing.TB, roles security.Roles) string {
-	issued, err := f.tokens.Create(t.Context(), roles, "")
+	issued, err := f.tokens.Create(t.Context(), roles, "", "")
 	if err != nil {
 		t.Fatal(err)
 	}

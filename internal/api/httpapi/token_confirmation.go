@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
-
-	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 )
 
 // recoveryPatterns are the routes with which the operator diagnoses and recovers a node whose peers are gone.
@@ -14,28 +12,17 @@ var recoveryPatterns = []string{
 	"GET /api/v1/cluster", "GET /metrics", "POST /api/v1/nodes/{name}/vouch", "POST /api/v1/vouch", "POST /api/v1/force-recovery",
 }
 
-// confirmTokens brings the node's tokens as far up to date as target needs. After an error, the node may have missed the first token.
+// confirmTokens returns an error if the node may have missed the first token, unless the request is exempt.
 func (a *accessControl) confirmTokens(request *http.Request, target route) error {
-	if security.IsMember(request.TLS) {
-		return nil
-	}
-	if target.role != roleAdmin && a.tokens.CheckConfirmed() == nil {
-		a.tokens.ConfirmAfterPause(request.Context())
+	if a.tokens.IsConfirmed() {
 		return nil
 	}
 	isRecovery := slices.Contains(recoveryPatterns, target.pattern)
-	// Such a client also reaches the peer address, which no token protects.
-	isExempt := isRecovery && a.isLocalClient(request)
-	var err error
-	if target.role == roleAdmin {
-		err = a.tokens.ConfirmRecently(request.Context())
-	} else if !isExempt {
-		err = a.tokens.Confirm(request.Context())
-	}
-	switch {
-	case err == nil || isExempt:
+	if isRecovery && a.isLocalClient(request) { // Such a client also reaches the peer address, which no token protects.
 		return nil
-	case isRecovery:
+	}
+	err := a.tokens.Confirm(request.Context())
+	if err != nil && isRecovery {
 		return fmt.Errorf("%w; start another node, or send this request from the node's own machine, without a proxy", err)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 	"unicode"
@@ -16,12 +17,14 @@ import (
 
 const defaultOverlap = "1d"
 
+var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
 func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
 	routes.addNative("GET /api/v1/tokens", roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
 		list, err := tokens.List(request.Context())
 		writeResult(response, map[string]any{"tokens": list}, err)
 	})
-	routes.addNative("POST /api/v1/tokens", roleAdmin, []string{"roles", "description"}, func(response http.ResponseWriter, request *http.Request) {
+	addIssuingRoute(routes, "POST /api/v1/tokens", []string{"roles", "description"}, func(response http.ResponseWriter, request *http.Request, hash string) {
 		var roles security.Roles
 		if err := roles.UnmarshalText([]byte(request.FormValue("roles"))); err != nil {
 			writeError(response, http.StatusBadRequest, "invalid", err.Error())
@@ -33,20 +36,35 @@ func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
 				fmt.Sprintf("expected a description of at most %d bytes of UTF-8, without control characters", security.MaxDescriptionBytes))
 			return
 		}
-		issued, err := tokens.Create(request.Context(), roles, description)
+		issued, err := tokens.Create(request.Context(), roles, description, hash)
 		writeIssuedToken(response, issued, err)
 	})
-	routes.addNative("POST /api/v1/tokens/{id}/rotate", roleAdmin, []string{"overlap"}, func(response http.ResponseWriter, request *http.Request) {
+	addIssuingRoute(routes, "POST /api/v1/tokens/{id}/rotate", []string{"overlap"}, func(response http.ResponseWriter, request *http.Request, hash string) {
 		overlap, err := model.ParseDuration(cmp.Or(request.FormValue("overlap"), defaultOverlap))
 		if err != nil {
 			writeError(response, http.StatusBadRequest, "invalid", fmt.Sprintf("overlap is %.32q, expected a duration such as 30m or 7d", request.FormValue("overlap")))
 			return
 		}
-		issued, err := tokens.Rotate(request.Context(), request.PathValue("id"), time.Duration(overlap))
+		issued, err := tokens.Rotate(request.Context(), request.PathValue("id"), time.Duration(overlap), hash)
 		writeIssuedToken(response, issued, err)
 	})
-	routes.addNative("DELETE /api/v1/tokens/{id}", roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
-		writeResult(response, struct{}{}, tokens.Revoke(request.Context(), request.PathValue("id")))
+	routes.addMapChange("DELETE /api/v1/tokens/{id}", nil, func(response http.ResponseWriter, request *http.Request) {
+		names, err := tokens.Revoke(request.Context(), request.PathValue("id"))
+		writeResult(response, map[string][]string{"unconfirmed_nodes": names}, err)
+	})
+}
+
+// addIssuingRoute adds a route that creates a token. handler gets the parameter sha256, or "" if the node is to generate the secret.
+func addIssuingRoute(routes *routeTable, pattern string, parameterNames []string, handler func(http.ResponseWriter, *http.Request, string)) {
+	routes.addMapChange(pattern, append(parameterNames, "sha256"), func(response http.ResponseWriter, request *http.Request) {
+		hash := strings.ToLower(request.FormValue("sha256"))
+		// A precondition permits repetitions, and those can return no secret that the node has generated for an earlier copy.
+		if (request.Form.Has("sha256") || request.Form.Has("precondition")) && !hashPattern.MatchString(hash) {
+			writeError(response, http.StatusBadRequest, "invalid", // It omits the value, which may be the secret.
+				"expected the parameter sha256 with the SHA-256 of the secret, in 64 hexadecimal digits")
+			return
+		}
+		handler(response, request, hash)
 	})
 }
 

@@ -3,7 +3,7 @@ package metadata
 import (
 	"context"
 	"errors"
-	"strings"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -61,12 +61,12 @@ func TestReplicatedRecordReachesANodeThatMissedIt(t *testing.T) {
 	lagging.stop()
 	failing.disk.SetHook(func(memfs.Operation, string) error { return syscall.EIO })
 	first.agent.install(buildMapWithRecord(first.agent.Map(), "first"))
-	if err := first.agent.ReplicateMap(t.Context()); err == nil || !strings.Contains(err.Error(), "[n2 n4]") {
-		t.Fatalf("ReplicateMap returned %v, expected an error that names n2 and n4", err)
+	if names := first.agent.ReplicateMap(t.Context()); !slices.Equal(names, []string{"n2", "n4"}) {
+		t.Fatalf("ReplicateMap returned %v, expected n2 and n4", names)
 	}
 	failing.disk.SetHook(nil)
-	if err := first.agent.ReplicateMap(t.Context()); err != nil {
-		t.Fatal(err)
+	if names := first.agent.ReplicateMap(t.Context()); !slices.Equal(names, []string{"n4"}) {
+		t.Fatalf("ReplicateMap returned %v, expected n4", names)
 	}
 	for _, machine := range machines {
 		machine.stop()

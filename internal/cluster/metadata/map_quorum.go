@@ -3,25 +3,23 @@ package metadata
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 // ReplicateMap and CompareMaps let a node learn of a record without the metadata group: the
-// first puts it on the disks of all nodes but one, and the second reads the maps of two.
+// first puts it on the disks of all nodes, and the second reads the maps of two, of which one may be on an old disk.
 
 // peerSampleSize is the number of nodes that CompareMaps asks at a time.
 const peerSampleSize = 8
 
-// ReplicateMap returns nil once all nodes but at most one have saved the local map, or a newer one.
-// The remaining node has the map in memory, does not run, or is being removed.
-func (a *Agent) ReplicateMap(ctx context.Context) error {
+// ReplicateMap sends the local map to each of its nodes, and returns the names of those that have not
+// confirmed that it, or a newer one, is on their disk. The cause of a failure makes no difference.
+func (a *Agent) ReplicateMap(ctx context.Context) (unconfirmedNodes []string) {
 	current := a.Map()
 	names := make([]string, len(current.Nodes))
 	forEachConcurrently(current.Nodes, func(index int, node Node) {
@@ -30,26 +28,11 @@ func (a *Agent) ReplicateMap(ctx context.Context) error {
 			names[index] = node.Name
 		}
 	})
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
-	if len(names) > min(1, len(current.Nodes)-1) {
-		return fmt.Errorf("%d nodes have not saved the cluster map, among them %v: start them, or remove them with `sensorlog node remove`",
-			len(names), names[:min(len(names), 10)])
-	}
-	for _, node := range current.Nodes {
-		if !slices.Contains(names, node.Name) || node.State == NodeLeaving {
-			continue
-		}
-		// This call follows the others, so a process that starts after it finds the map on any peer.
-		_, err := a.pushProcedure.call(ctx, node.ID, callTimeout, pushRequest{Map: current.encoded})
-		if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
-			return fmt.Errorf("node %s does not answer, and may still serve clients: reconnect it, or stop it and remove it with `sensorlog node remove`", node.Name)
-		}
-	}
-	return nil
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 // compareWithNode installs the node's map if it is newer, and reports whether that map is the node's own.
-// A node without any log may have come from an empty disk, and copied the map of the one that ReplicateMap missed.
+// A node without any log may have come from an empty disk, and copied the map of one on an old disk.
 func (a *Agent) compareWithNode(ctx context.Context, id topology.NodeID) bool {
 	if id != a.NodeID() {
 		addresses := a.findAddresses(id)
@@ -70,7 +53,7 @@ func (a *Agent) isDiskTrusted() bool {
 	return isFound && !status.IsRecovering
 }
 
-// CompareMaps returns nil once the local map has the records of every ReplicateMap that succeeded before the call.
+// CompareMaps returns nil once the local map has the records of every ReplicateMap that all nodes confirmed before the call.
 // It needs two nodes with data, counting this one, unless the cluster has only one, and retries until ctx ends.
 func (a *Agent) CompareMaps(ctx context.Context) error {
 	for {

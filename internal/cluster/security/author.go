@@ -20,7 +20,7 @@ func checkAuthor(ctx context.Context, encoded string, record tokenRecord) error 
 	if !hasAuthor || encoded == "" {
 		return nil
 	}
-	hash := hashSecret(secret)
+	hash := HashSecret(secret)
 	if !slices.ContainsFunc(record.Tokens, func(token storedToken) bool { return token.Hash == hash && token.Roles.Grants(Admin) }) {
 		return ErrInvalidToken
 	}

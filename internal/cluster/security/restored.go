@@ -1,20 +1,11 @@
 package security
 
-import (
-	"encoding/json"
-	"time"
-)
-
-// GenerateSecret returns the secret of a token that no cluster has yet.
-func GenerateSecret() string {
-	secret, _ := generateToken()
-	return secret
-}
+import "encoding/json"
 
 // AddFirstToken makes secret the only token, with the admin role, in the records of a cluster map that is yet to be created.
 func AddFirstToken(records map[string]string, secret, description string) error {
-	hash := hashSecret(secret)
-	token := storedToken{Token{ID: hash[:idLength], Roles: Admin, Description: description, CreatedAt: time.Now().UTC().Truncate(time.Second)}, hash}
+	_, token := newToken(HashSecret(secret))
+	token.Roles, token.Description = Admin, description
 	encoded, err := json.Marshal(tokenRecord{FormatVersion: recordFormatVersion, Tokens: []storedToken{token}})
 	records[recordKey] = string(encoded)
 	return err
@@ -23,5 +14,5 @@ func AddFirstToken(records map[string]string, secret, description string) error 
 // HasToken reports whether the records of a cluster map have the token of secret.
 func HasToken(records map[string]string, secret string) (bool, error) {
 	record, err := decodeRecord(records[recordKey])
-	return record.findToken(hashSecret(secret)[:idLength]) != nil, err
+	return record.findToken(ComputeTokenID(secret)) != nil, err
 }

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 )
@@ -22,8 +21,9 @@ type Cluster interface {
 	Subscribe(observe func(*metadata.Map))
 	RefreshMap(ctx context.Context) error
 	CompareMaps(ctx context.Context) error
-	ReplicateMap(ctx context.Context) error
+	ReplicateMap(ctx context.Context) (unconfirmedNodes []string)
 	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
+	ChangeRecord(ctx context.Context, subject, key string, change func(previous string) (string, error)) error
 }
 
 // TokenStore is one node's view of the cluster's tokens. It is safe for concurrent use.
@@ -36,10 +36,8 @@ type TokenStore struct {
 
 	// refresh brings the index up to every change that was committed before it started.
 	refresh, confirmation sharedCall
-	// confirmationTime is the start of the last successful confirmation, or nil.
-	confirmationTime atomic.Pointer[time.Time]
-	// activityTime is when Run last ran, or nil.
-	activityTime atomic.Pointer[time.Time]
+	// hasCurrentDisk says that other nodes have confirmed the map since this process started.
+	hasCurrentDisk atomic.Bool
 }
 
 // tokenIndex is the immutable, decoded form of one version of the token record.
@@ -77,11 +75,8 @@ func (s *TokenStore) IsRequired() bool { return s.hasCertificates || s.index.Loa
 // Authenticate returns the roles of a secret. An error other than ErrInvalidToken
 // means that the node cannot check it now. A known secret needs no other node.
 func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, error) {
-	if !strings.HasPrefix(secret, secretPrefix) || len(secret) > maxSecretBytes {
-		return 0, ErrInvalidToken
-	}
 	token := s.FindToken(secret)
-	if token == nil {
+	if token == nil && strings.HasPrefix(secret, secretPrefix) && len(secret) <= maxSecretBytes {
 		// The token may be newer than this node's map, and clients discard their data on 401.
 		err := errors.Join(s.refresh.await(ctx), s.index.Load().err)
 		token = s.FindToken(secret)

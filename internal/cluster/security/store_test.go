@@ -43,7 +43,7 @@ func (a *fakeAgent) RefreshMap(context.Context) error {
 
 func (a *fakeAgent) CompareMaps(context.Context) error { return errors.New("no other node answers") }
 
-func (a *fakeAgent) ReplicateMap(context.Context) error { return nil }
+func (a *fakeAgent) ReplicateMap(context.Context) []string { return nil }
 
 // UpdateRecord runs change twice, as the agent does after a controller failure.
 func (a *fakeAgent) UpdateRecord(_ context.Context, key string, change func(string) (string, error)) error {
@@ -63,13 +63,17 @@ func (a *fakeAgent) UpdateRecord(_ context.Context, key string, change func(stri
 	return nil
 }
 
+func (a *fakeAgent) ChangeRecord(ctx context.Context, _, key string, change func(string) (string, error)) error {
+	return a.UpdateRecord(ctx, key, change)
+}
+
 func (g *fakeGroup) newStore(hasCertificates bool) *TokenStore {
 	return NewTokenStore(&fakeAgent{group: g}, hasCertificates)
 }
 
 func createToken(t testing.TB, store *TokenStore, roles Roles) IssuedToken {
 	t.Helper()
-	issued, err := store.Create(t.Context(), roles, "gateway")
+	issued, err := store.Create(t.Context(), roles, "gateway", "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,11 +94,11 @@ func TestRotationAndRevocation(t *testing.T) {
 		group := &fakeGroup{}
 		store := group.newStore(true)
 		first := createToken(t, store, Read|Write)
-		second, err := store.Rotate(t.Context(), first.ID, time.Hour)
+		second, err := store.Rotate(t.Context(), first.ID, time.Hour, "")
 		if err != nil || second.Description != first.Description {
 			t.Fatalf("Rotate = %+v, %v", second, err)
 		}
-		if _, err := store.Rotate(t.Context(), first.ID, 24*time.Hour); err != nil { // It must not extend the overlap.
+		if _, err := store.Rotate(t.Context(), first.ID, 24*time.Hour, ""); err != nil { // It must not extend the overlap.
 			t.Fatal(err)
 		}
 		if strings.Contains(group.record, strings.TrimPrefix(first.Secret, secretPrefix)) {
@@ -109,13 +113,46 @@ func TestRotationAndRevocation(t *testing.T) {
 		if tokens, err := store.List(t.Context()); err != nil || len(tokens) != 2 || tokens[0].ID != second.ID {
 			t.Fatalf("List = %+v, %v; expected the two replacements", tokens, err)
 		}
-		if err := store.Revoke(t.Context(), second.ID); err != nil {
+		if _, err := store.Revoke(t.Context(), second.ID); err != nil {
 			t.Fatal(err)
 		}
 		requireRoles(t, store, second.Secret, 0)
-		if err := store.Revoke(t.Context(), second.ID); !errors.Is(err, errUnknownID) {
-			t.Fatalf("the second Revoke returned %v, expected %v", err, errUnknownID)
+		if _, err := store.Revoke(t.Context(), second.ID); err != nil {
+			t.Fatalf("the second Revoke returned %v, expected nil", err)
 		}
+		if _, err := store.Revoke(t.Context(), "misspelled"); !errors.Is(err, errUnknownID) {
+			t.Fatalf("Revoke of another ID returned %v, expected %v", err, errUnknownID)
+		}
+	})
+}
+
+func TestChangeWithTheClientsHashIsIdempotent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := (&fakeGroup{}).newStore(true)
+		first, second := GenerateSecret(), GenerateSecret()
+		requireOnlyToken := func(secret string, issued IssuedToken, err error) {
+			t.Helper()
+			tokens, listErr := store.List(t.Context())
+			if err != nil || listErr != nil || issued.Secret != "" || len(tokens) != 1 || tokens[0] != issued.Token {
+				t.Fatalf("issued %+v with errors %v and %v, and the tokens are %+v; expected that one, without a secret", issued, err, listErr, tokens)
+			}
+			requireRoles(t, store, secret, Write)
+		}
+		for range 2 {
+			issued, err := store.Create(t.Context(), Write, "gateway", HashSecret(first))
+			requireOnlyToken(first, issued, err)
+		}
+		_, otherRolesErr := store.Create(t.Context(), Admin, "gateway", HashSecret(first))
+		_, sameSecretErr := store.Rotate(t.Context(), ComputeTokenID(first), 0, HashSecret(first))
+		for range 2 {
+			issued, err := store.Rotate(t.Context(), ComputeTokenID(first), 0, HashSecret(second))
+			requireOnlyToken(second, issued, err)
+		}
+		_, revokedErr := store.Create(t.Context(), Write, "gateway", HashSecret(first))
+		if otherRolesErr == nil || sameSecretErr == nil || revokedErr == nil {
+			t.Fatalf("errors %v, %v and %v; expected three refusals of a used secret", otherRolesErr, sameSecretErr, revokedErr)
+		}
+		requireRoles(t, store, first, 0)
 	})
 }
 
@@ -157,14 +194,14 @@ func TestUnknownTokensShareRefreshes(t *testing.T) {
 
 func TestClusterWithoutCertificatesKeepsAnAdminToken(t *testing.T) {
 	store := (&fakeGroup{}).newStore(false)
-	if _, err := store.Create(t.Context(), Write, ""); err == nil || store.IsRequired() {
+	if _, err := store.Create(t.Context(), Write, "", ""); err == nil || store.IsRequired() {
 		t.Fatalf("a write token as the first: error %v, IsRequired %t; expected a refusal", err, store.IsRequired())
 	}
 	admin := createToken(t, store, Admin)
-	if err := store.Revoke(t.Context(), admin.ID); err == nil || !store.IsRequired() {
+	if _, err := store.Revoke(t.Context(), admin.ID); err == nil || !store.IsRequired() {
 		t.Fatalf("revoking the only admin token: error %v, IsRequired %t; expected a refusal", err, store.IsRequired())
 	}
-	if _, err := store.Rotate(t.Context(), admin.ID, 0); err != nil {
+	if _, err := store.Rotate(t.Context(), admin.ID, 0, ""); err != nil {
 		t.Fatal(err)
 	}
 	requireRoles(t, store, admin.Secret, 0)

@@ -20,9 +20,10 @@ const (
 	// secretPrefix separates tokens from the placeholder passwords of stock clients.
 	secretPrefix = "slt_"
 	// maxSecretBytes is one SHA-256 block without its padding.
-	maxSecretBytes = 55
-	idLength       = 12
-	maxTokenCount  = 2000
+	maxSecretBytes  = 55
+	idLength        = 12
+	maxTokenCount   = 2000
+	maxRevokedCount = 256
 	// MaxDescriptionBytes bounds Token.Description.
 	MaxDescriptionBytes = 128
 )
@@ -39,13 +40,16 @@ type Token struct {
 
 func (t *Token) isExpired() bool { return !t.ExpiresAt.IsZero() && !time.Now().Before(t.ExpiresAt) }
 
-// IssuedToken is a new token with its secret, which the cluster does not keep.
+// IssuedToken is a new token.
 type IssuedToken struct {
 	Token
-	Secret string `json:"token"`
+	// Secret is empty if the client has generated it. The cluster does not keep it.
+	Secret string `json:"token,omitempty"`
+	// UnconfirmedNodes is the result of Revoke, for the token that a rotation without overlap has replaced.
+	UnconfirmedNodes []string `json:"unconfirmed_nodes,omitempty"`
 }
 
-// storedToken is a token with the hash of its secret. A secret has 130 random
+// storedToken is a token with the hash of its secret. GenerateSecret takes 130 random
 // bits, so a salt or a slow hash would add nothing.
 type storedToken struct {
 	Token
@@ -56,6 +60,8 @@ type storedToken struct {
 type tokenRecord struct {
 	FormatVersion int           `json:"format_version"`
 	Tokens        []storedToken `json:"tokens"`
+	// RevokedIDs lists the last maxRevokedCount revocations, so that one can be repeated until every node has saved it.
+	RevokedIDs []string `json:"revoked_ids,omitempty"`
 }
 
 func decodeRecord(encoded string) (tokenRecord, error) {
@@ -80,6 +86,32 @@ func (r *tokenRecord) findToken(id string) *storedToken {
 	return nil
 }
 
+// addToken does nothing if the record has token already, so that a client can repeat its request.
+func (r *tokenRecord) addToken(token storedToken) error {
+	switch existing := r.findToken(token.ID); {
+	case slices.Contains(r.RevokedIDs, token.ID):
+		return refusef("token %s was revoked; generate a new secret", token.ID)
+	case existing == nil:
+		r.Tokens = append(r.Tokens, token)
+	case existing.Hash != token.Hash || existing.Roles != token.Roles || existing.Description != token.Description:
+		return refusef("token %s exists with other roles or another description; generate a new secret", token.ID)
+	}
+	return nil
+}
+
+// revokeToken does nothing if id is among the last revocations.
+func (r *tokenRecord) revokeToken(id string) error {
+	if slices.Contains(r.RevokedIDs, id) {
+		return nil
+	}
+	if r.findToken(id) == nil {
+		return errUnknownID
+	}
+	r.Tokens = slices.DeleteFunc(r.Tokens, func(token storedToken) bool { return token.ID == id })
+	r.RevokedIDs = append(r.RevokedIDs[max(0, len(r.RevokedIDs)+1-maxRevokedCount):], id)
+	return nil
+}
+
 func refusef(format string, arguments ...any) error {
 	return &metadata.RefusalError{Message: fmt.Sprintf(format, arguments...)}
 }
@@ -87,78 +119,98 @@ func refusef(format string, arguments ...any) error {
 // errUnknownID does not repeat the ID, since a secret may have been given in its place.
 var errUnknownID = refusef("no token has that ID; see sensorlog token list")
 
-func hashSecret(secret string) string {
+// GenerateSecret returns the secret of a token that no cluster has yet.
+func GenerateSecret() string { return secretPrefix + rand.Text() }
+
+// HashSecret returns the SHA-256 of secret in hexadecimal, whose first digits are the token's ID.
+func HashSecret(secret string) string {
 	hash := sha256.Sum256([]byte(secret))
 	return hex.EncodeToString(hash[:])
 }
 
 // ComputeTokenID returns the ID of the token that has secret.
-func ComputeTokenID(secret string) string { return hashSecret(secret)[:idLength] }
+func ComputeTokenID(secret string) string { return HashSecret(secret)[:idLength] }
 
-func generateToken() (secret string, token storedToken) {
-	secret = secretPrefix + rand.Text()
-	token.Hash = hashSecret(secret)
-	token.ID, token.CreatedAt = ComputeTokenID(secret), time.Now().UTC().Truncate(time.Second)
-	return secret, token
+// newToken returns the token whose secret has hash. For an empty hash, it generates a secret.
+func newToken(hash string) (secret string, token storedToken) {
+	if hash == "" {
+		secret = GenerateSecret()
+		hash = HashSecret(secret)
+	}
+	return secret, storedToken{Token{ID: hash[:idLength], CreatedAt: time.Now().UTC().Truncate(time.Second)}, hash}
 }
 
-// Create adds a token.
-func (s *TokenStore) Create(ctx context.Context, roles Roles, description string) (IssuedToken, error) {
+// Create adds a token. hash is the result of HashSecret for the client's own secret, or empty.
+func (s *TokenStore) Create(ctx context.Context, roles Roles, description, hash string) (IssuedToken, error) {
 	isFirst := !s.IsRequired() && roles&Admin != 0
 	if isFirst {
 		if err := s.announceFirstToken(ctx); err != nil {
 			return IssuedToken{}, err
 		}
 	}
-	secret, token := generateToken()
-	token.Roles = roles
-	token.Description = description
-	err := s.updateRecord(ctx, func(record *tokenRecord) error {
-		if record.findToken(token.ID) == nil {
-			record.Tokens = append(record.Tokens, token)
-		}
-		return nil
-	})
-	if err == nil && isFirst {
-		s.enforceFirstToken(ctx)
+	secret, token := newToken(hash)
+	token.Roles, token.Description = roles, description
+	if err := s.changeRecord(ctx, formatSubject(token.ID), func(record *tokenRecord) error { return record.addToken(token) }); err != nil {
+		return IssuedToken{}, err
 	}
-	return IssuedToken{token.Token, secret}, err
+	if isFirst {
+		s.cluster.ReplicateMap(ctx) // A node that misses the token answers 503 until it reaches the metadata group.
+	}
+	return s.describeIssuedToken(token.Hash, secret)
 }
 
-// Rotate adds a token with the roles and description of token id, which expires after overlap at the latest.
-func (s *TokenStore) Rotate(ctx context.Context, id string, overlap time.Duration) (IssuedToken, error) {
-	secret, token := generateToken()
-	err := s.updateRecord(ctx, func(record *tokenRecord) error {
-		if record.findToken(token.ID) != nil {
-			return nil
-		}
+// Rotate adds a token with the roles and description of token id, which expires after overlap at the latest. hash is as for Create.
+func (s *TokenStore) Rotate(ctx context.Context, id string, overlap time.Duration, hash string) (IssuedToken, error) {
+	secret, token := newToken(hash)
+	if token.ID == id {
+		return IssuedToken{}, refusef("the replacement has the secret of token %s; generate a new secret", id)
+	}
+	err := s.changeRecord(ctx, formatSubject(id), func(record *tokenRecord) error {
 		previous := record.findToken(id)
-		if previous == nil {
+		if previous == nil && record.findToken(token.ID) != nil { // The overlap of an earlier copy of the request has ended.
+			return nil
+		} else if previous == nil {
 			return errUnknownID
 		}
 		if expiry := time.Now().UTC().Add(overlap); previous.ExpiresAt.IsZero() || expiry.Before(previous.ExpiresAt) {
 			previous.ExpiresAt = expiry
 		}
-		token.Roles = previous.Roles
-		token.Description = previous.Description
-		record.Tokens = append(record.Tokens, token)
-		return nil
+		token.Roles, token.Description = previous.Roles, previous.Description
+		if err := record.addToken(token); err != nil || overlap > 0 {
+			return err
+		}
+		return record.revokeToken(id)
 	})
-	return IssuedToken{token.Token, secret}, err
+	if err != nil {
+		return IssuedToken{}, err
+	}
+	issued, err := s.describeIssuedToken(token.Hash, secret)
+	if err == nil && overlap == 0 {
+		issued.UnconfirmedNodes = s.cluster.ReplicateMap(ctx)
+	}
+	return issued, err
 }
 
-// Revoke deletes token id.
-func (s *TokenStore) Revoke(ctx context.Context, id string) error {
-	wasFound := false
-	return s.updateRecord(ctx, func(record *tokenRecord) error {
-		wasFound = wasFound || record.findToken(id) != nil
-		if !wasFound {
-			return errUnknownID
-		}
-		record.Tokens = slices.DeleteFunc(record.Tokens, func(token storedToken) bool { return token.ID == id })
-		return nil
-	})
+// describeIssuedToken reads the committed token, which another copy of the request may have created.
+func (s *TokenStore) describeIssuedToken(hash, secret string) (IssuedToken, error) {
+	token := s.index.Load().byHash[hash]
+	if token == nil {
+		return IssuedToken{}, refusef("an earlier copy of this request has created token %s, which has been revoked or has expired since", hash[:idLength])
+	}
+	return IssuedToken{Token: *token, Secret: secret}, nil
 }
+
+// Revoke deletes token id, and returns the names of the nodes that have not confirmed that they saved the revocation.
+// Those may accept the token until they are reconnected, and a forced recovery from them restores it.
+func (s *TokenStore) Revoke(ctx context.Context, id string) (unconfirmedNodes []string, err error) {
+	if err := s.changeRecord(ctx, formatSubject(id), func(record *tokenRecord) error { return record.revokeToken(id) }); err != nil {
+		return nil, err
+	}
+	return s.cluster.ReplicateMap(ctx), nil
+}
+
+// formatSubject names a token in a refusal. A secret may have been given in place of id.
+func formatSubject(id string) string { return "token " + RedactSecrets(id) }
 
 // List returns the unexpired tokens of the committed cluster map, oldest first.
 func (s *TokenStore) List(ctx context.Context) ([]Token, error) {
@@ -180,10 +232,10 @@ func (s *TokenStore) List(ctx context.Context) ([]Token, error) {
 	return tokens, nil
 }
 
-// updateRecord commits the result of change, which may run again on its own result.
-func (s *TokenStore) updateRecord(ctx context.Context, change func(*tokenRecord) error) error {
+// changeRecord commits the result of change, which may run again on its own result. See metadata.Agent.ChangeRecord.
+func (s *TokenStore) changeRecord(ctx context.Context, subject string, change func(*tokenRecord) error) error {
 	var ownResult []byte
-	return s.cluster.UpdateRecord(ctx, recordKey, func(previous string) (string, error) {
+	return s.cluster.ChangeRecord(ctx, subject, recordKey, func(previous string) (string, error) {
 		record, err := decodeRecord(previous)
 		if err == nil && previous != string(ownResult) { // The change itself may have locked its author out.
 			err = checkAuthor(ctx, previous, record)

@@ -34,17 +34,18 @@ func TestPeerConfirmsOnlyWithoutAnAnnouncement(t *testing.T) {
 	})
 }
 
-func TestAdminRequestLearnsOfAMissedFirstToken(t *testing.T) {
+func TestNodeWithAnAnnouncementAsksBeforeEachRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := &fakeGroup{}
-		lagging := group.newStore(false)
-		if err := lagging.Confirm(t.Context()); err != nil {
-			t.Fatal(err)
+		lagging := &agentWithPeer{fakeAgent{group: group}, map[string]string{announcementKey: "true"}}
+		store := NewTokenStore(lagging, false)
+		if err := store.Confirm(t.Context()); err != nil || store.IsRequired() {
+			t.Fatalf("Confirm returned %v with IsRequired %t, expected nil and false", err, store.IsRequired())
 		}
+		lagging.observe(&metadata.Map{Records: lagging.peerRecords})
 		createToken(t, group.newStore(false), Admin)
-		time.Sleep(recentConfirmationAge)
-		if err := lagging.ConfirmRecently(t.Context()); err != nil || !lagging.IsRequired() {
-			t.Fatalf("ConfirmRecently returned %v with IsRequired %t, expected nil and true", err, lagging.IsRequired())
+		if err := store.Confirm(t.Context()); err != nil || !store.IsRequired() {
+			t.Fatalf("Confirm returned %v with IsRequired %t, expected nil and true", err, store.IsRequired())
 		}
 	})
 }
@@ -53,20 +54,21 @@ func TestTokenChangeChecksItsAuthorAgainstTheCommittedTokens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := &fakeGroup{}
 		store := group.newStore(false)
-		revoked, err := store.Create(WithAuthor(t.Context(), ""), Admin, "")
+		revoked, err := store.Create(WithAuthor(t.Context(), ""), Admin, "", "")
 		if err != nil {
 			t.Fatal(err)
 		}
 		admin, writer := createToken(t, store, Admin), createToken(t, store, Write)
-		if err := store.Revoke(WithAuthor(t.Context(), revoked.Secret), revoked.ID); err != nil {
+		if _, err := store.Revoke(WithAuthor(t.Context(), revoked.Secret), revoked.ID); err != nil {
 			t.Fatal(err)
 		}
 		for name, secret := range map[string]string{"no token": "", "a revoked token": revoked.Secret, "a write token": writer.Secret} {
 			lagging, ctx := group.newStore(false), WithAuthor(t.Context(), secret)
-			_, createErr := lagging.Create(ctx, Admin, "")
-			_, rotateErr := lagging.Rotate(ctx, admin.ID, 0)
+			_, createErr := lagging.Create(ctx, Admin, "", "")
+			_, rotateErr := lagging.Rotate(ctx, admin.ID, 0, "")
 			_, listErr := lagging.List(ctx)
-			for _, err := range []error{createErr, rotateErr, listErr, lagging.Revoke(ctx, writer.ID)} {
+			_, revokeErr := lagging.Revoke(ctx, writer.ID)
+			for _, err := range []error{createErr, rotateErr, listErr, revokeErr} {
 				if !errors.Is(err, ErrInvalidToken) {
 					t.Errorf("with %s: error %v, expected ErrInvalidToken", name, err)
 				}
@@ -84,21 +86,11 @@ func TestNodeThatIsCutOffAfterTheAnnouncementAdmitsNoRequest(t *testing.T) {
 		}
 		isolated.peerRecords = map[string]string{announcementKey: "true"}
 		isolated.observe(&metadata.Map{Records: isolated.peerRecords})
-		createToken(t, NewTokenStore(&agentWithLostPeer{fakeAgent{group: &fakeGroup{}}}, false), Admin)
+		createToken(t, NewTokenStore(&agentWithPausedPeer{fakeAgent{group: &fakeGroup{}}, 2}, false), Admin)
 		if err := store.Confirm(t.Context()); err == nil {
 			t.Error("Confirm returned nil after the creation of the first token, expected an error")
 		}
 	})
-}
-
-// agentWithLostPeer replicates the announcement, but not the token.
-type agentWithLostPeer struct{ fakeAgent }
-
-func (a *agentWithLostPeer) ReplicateMap(context.Context) error {
-	if a.group.record != "" {
-		return errors.New("a node does not answer")
-	}
-	return nil
 }
 
 // agentWithPausedPeer fails ReplicateMap after successCount calls.
@@ -107,9 +99,9 @@ type agentWithPausedPeer struct {
 	successCount int
 }
 
-func (a *agentWithPausedPeer) ReplicateMap(context.Context) error {
+func (a *agentWithPausedPeer) ReplicateMap(context.Context) []string {
 	if a.successCount--; a.successCount < 0 {
-		return errors.New("a node does not answer")
+		return []string{"n3"}
 	}
 	return nil
 }
@@ -118,7 +110,8 @@ func (a *agentWithPausedPeer) ReplicateMap(context.Context) error {
 func TestFirstTokenFailsDefinitelyOnlyBeforeItsAnnouncement(t *testing.T) {
 	for successCount, isDefinite := range []bool{true, false} {
 		store := NewTokenStore(&agentWithPausedPeer{fakeAgent{group: &fakeGroup{}}, successCount}, false)
-		if _, err := store.Create(t.Context(), Admin, ""); err == nil || strings.HasPrefix(err.Error(), "nothing was changed:") != isDefinite {
+		if _, err := store.Create(t.Context(), Admin, "", ""); err == nil || store.IsRequired() ||
+			strings.HasPrefix(err.Error(), "nothing was changed:") != isDefinite {
 			t.Errorf("successCount %d: Create returned %v, expected a failure that is definite: %t", successCount, err, isDefinite)
 		}
 	}

@@ -1,0 +1,76 @@
+package security
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// Without TLS, the first token makes tokens required, and no node can miss that:
+//
+//  1. The first token is committed only after every node of the cluster map has saved its announcement. Later nodes join with that map.
+//  2. A node that has the announcement and no token asks the metadata group before each request.
+//  3. A node that has neither asks other nodes once after its start, because its disk may be a copy from before the announcement.
+
+// announcementKey names the record that precedes the first token of a cluster without TLS. It is never deleted.
+const announcementKey = "tokens-announced"
+
+// IsConfirmed reports whether the result of IsRequired holds without a call of Confirm.
+func (s *TokenStore) IsConfirmed() bool {
+	return s.IsRequired() || s.hasCurrentDisk.Load() && !s.isAnnounced.Load()
+}
+
+// Confirm returns nil once a false result of IsRequired means that no first token was created before the call.
+func (s *TokenStore) Confirm(ctx context.Context) error {
+	if s.IsConfirmed() {
+		return nil
+	}
+	return s.confirmation.await(ctx)
+}
+
+// Run repeats Confirm until it succeeds or ctx ends, so that requests need no other node afterwards.
+func (s *TokenStore) Run(ctx context.Context) {
+	for ctx.Err() == nil && s.Confirm(ctx) != nil {
+	}
+}
+
+// runConfirmation succeeds if the metadata group answers. Another node suffices unless a first token is announced and not known.
+func (s *TokenStore) runConfirmation(ctx context.Context) error {
+	results := make(chan error, 2)
+	go func() { results <- s.cluster.RefreshMap(ctx) }()
+	go func() {
+		err := s.cluster.CompareMaps(ctx)
+		if err == nil && s.isAnnounced.Load() && !s.IsRequired() {
+			err = errors.New("the creation of a first token has begun")
+		}
+		results <- err
+	}()
+	if firstErr := <-results; firstErr != nil {
+		if secondErr := <-results; secondErr != nil {
+			return fmt.Errorf("this node cannot tell whether the cluster requires tokens: %w; %w", firstErr, secondErr)
+		}
+	}
+	s.hasCurrentDisk.Store(true)
+	return nil
+}
+
+// announceFirstToken returns nil once every node has saved the announcement. It precedes the token,
+// so that a creation that fails locks nobody out.
+func (s *TokenStore) announceFirstToken(ctx context.Context) error {
+	// An announcement without a token makes every request depend on the metadata group, so a predictable failure leaves none.
+	if err := s.requireEveryNode(ctx); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	if err := s.cluster.UpdateRecord(ctx, announcementKey, func(string) (string, error) { return "true", nil }); err != nil {
+		return err
+	}
+	return s.requireEveryNode(ctx)
+}
+
+func (s *TokenStore) requireEveryNode(ctx context.Context) error {
+	if names := s.cluster.ReplicateMap(ctx); len(names) > 0 {
+		return fmt.Errorf("the first token of a cluster without --tls-dir needs every node, and %d did not save the cluster map, among them %v; "+
+			"start them or remove them with `sensorlog node remove`, and repeat the command", len(names), names[:min(len(names), 10)])
+	}
+	return nil
+}
