@@ -5,25 +5,29 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/query/exec"
+	"github.com/juniper-grid/sensorlog/internal/query/fanout"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/query/resources"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
-func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = timeout }
+func (s *Service) SetRetryTimeout(timeout time.Duration) { s.dispatcher.RetryTimeout = timeout }
 
-func (s *Service) SetMaxHeldBytes(limitBytes int) { s.maxHeldBytes = limitBytes }
+func (s *Service) SetMaxHeldBytes(limitBytes int) { s.dispatcher.MaxHeldBytes = limitBytes }
 
 func (s *Service) SetMoveTarget(target topology.ShardID) {
-	s.config.IsMoveTarget = func(shard topology.ShardID) bool { return shard == target }
+	s.dispatcher.Config.IsMoveTarget = func(shard topology.ShardID) bool { return shard == target }
 }
 
 // ExhaustMemory charges all that running queries may use, until release is called.
 func (s *Service) ExhaustMemory() (release func()) {
-	buffers := &bufferCharge{account: s.openAccount(&plan{})}
-	_ = buffers.resize(int(s.memory.limitBytes * 3 / 2))
-	s.memory.queryCount.Add(maxUnrefusedQueries)
+	buffers := &resources.BufferCharge{Account: s.budget.OpenAccount(&plan.Plan{})}
+	_ = buffers.Resize(int(s.budget.LimitBytes * 3 / 2))
+	s.budget.QueryCount.Add(resources.MaxUnrefusedQueries)
 	return func() {
-		buffers.release()
-		s.memory.queryCount.Add(-maxUnrefusedQueries)
+		buffers.Release()
+		s.budget.QueryCount.Add(-resources.MaxUnrefusedQueries)
 	}
 }
 
@@ -31,9 +35,23 @@ func (s *Service) ExhaustMemory() (release func()) {
 func (s *Service) CountResources() [4]int64 {
 	dashboardCount, _ := s.config.Queue.CountSlots(admission.Dashboard)
 	scanCount, _ := s.config.Queue.CountSlots(admission.Scan)
-	return [4]int64{s.memory.queryCount.Load(), s.memory.bufferBytes.Load(), int64(dashboardCount + scanCount), s.config.Memory.UsedBytes(memory.Queries) - s.memory.bufferBytes.Load()}
+	return [4]int64{s.budget.QueryCount.Load(), s.budget.BufferBytes.Load(), int64(dashboardCount + scanCount), s.config.Memory.UsedBytes(memory.Queries) - s.budget.BufferBytes.Load()}
 }
 
-const PinCheckInterval = pinCheckInterval
+const PinCheckInterval = exec.PinCheckInterval
 
-func (s *Service) CountStreamedParts() int64 { return s.streamedPartCount.Load() }
+func (s *Service) CountStreamedParts() int64 { return s.dispatcher.StreamedPartCount.Load() }
+
+// WrapEngine must precede the first query.
+func (s *Service) WrapEngine(wrap func(fanout.Engine) fanout.Engine) {
+	s.config.Engine = wrap(s.config.Engine)
+	s.dispatcher.Config.Engine = s.config.Engine
+	s.dispatcher.Executor = exec.NewExecutor(s.config.Engine, s.budget)
+}
+
+func (s *Service) GetEngine() fanout.Engine { return s.config.Engine }
+
+// CountLeaderlessShards returns the number of shards whose queries fail without retries.
+func (s *Service) CountLeaderlessShards() int {
+	return len(s.dispatcher.ListLeaderlessShards())
+}

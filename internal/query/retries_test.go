@@ -214,3 +214,88 @@ func TestKnownIssueFollowerReadOnARecoveringNodeNeedsALeader(t *testing.T) {
 	cluster.Services[0].SetRetryTimeout(300 * time.Millisecond)
 	knownissue.ExpectFailure(t, cluster.Services[0].Readings(t.Context(), request, discardReadings))
 }
+
+func TestLeaderlessShardFailsLaterQueriesWithoutRetries(t *testing.T) {
+	cluster := querytest.NewCluster(t, threeNodes)
+	written := writeLongSeries(cluster)
+	service := cluster.Services[0]
+	request := makeRequest(t, `power`)
+	requireUnavailable := func(text string) {
+		t.Helper()
+		err := service.Readings(t.Context(), request, discardReadings)
+		if !errors.Is(err, query.ErrUnavailable) || !strings.Contains(err.Error(), text) {
+			t.Fatalf("Readings returned %v, expected ErrUnavailable with %q", err, text)
+		}
+	}
+	for range 2 {
+		cluster.SetLeader(4, 0)
+		service.SetRetryTimeout(50 * time.Millisecond)
+		requireUnavailable("shard 4, one of 1 that did not answer")
+		service.SetRetryTimeout(time.Hour)
+		requireUnavailable("shard 4 has had no leader")
+
+		followerRequest := request
+		followerRequest.Consistency = query.ConsistencyFollower
+		requireCompleteReadings(t, service, written, followerRequest)
+		cluster.SetLeader(4, cluster.ListReplicas(4)[1])
+		requireCompleteReadings(t, service, written, request)
+	}
+}
+
+func TestQueryIsRetriedAfterAnOutageHasEndedWithoutQueries(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
+	service := cluster.Services[0]
+	service.SetRetryTimeout(20 * time.Millisecond)
+	for range 2 {
+		cluster.SetLeader(0, 0)
+		err := service.Readings(t.Context(), makeRequest(t, `power`), discardReadings)
+		if expected := "did not answer"; err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("Readings returned %v, expected an error with %q", err, expected)
+		}
+		cluster.SetLeader(0, 2)
+		// The timeout is below leaderlessLifetime, after which the entry would expire anyway.
+		const timeout = 20 * time.Second
+		for deadline := time.Now().Add(timeout); service.CountLeaderlessShards() > 0; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("shard 0 still counts as leaderless %v after its election", timeout)
+			}
+		}
+	}
+}
+
+// uncanceledTransport lets no idle timeout of the coordinator end an exchange.
+type uncanceledTransport struct{ query.Transport }
+
+func (u uncanceledTransport) Exchange(ctx context.Context, node topology.NodeID, path string, request []byte) (io.ReadCloser, error) {
+	return u.Transport.Exchange(context.WithoutCancel(ctx), node, path, request)
+}
+
+// The timer fires before the peer has written a frame, so the race detector reports an assignment of the timer outside its mutex.
+func TestBlockedPeerSendsKeepalives(t *testing.T) {
+	const keepaliveFrame = "\x03\x00\x00\x00\x00"
+	const expected = keepaliveFrame + keepaliveFrame
+	blocked, unblock := context.WithTimeout(t.Context(), 30*time.Second)
+	defer unblock()
+	actual := make([]byte, len(expected))
+	readKeepalives := func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+		body, err := call()
+		if err == nil && blocked.Err() == nil {
+			_, _ = io.ReadFull(body, actual) // A short read fails the comparison.
+			unblock()
+		}
+		return body, err
+	}
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, ShardCount: 1, WrapTransport: func(_ topology.NodeID, base query.Transport) query.Transport {
+		return interceptedTransport{uncanceledTransport{base}, readKeepalives}
+	}})
+	cluster.SetLeader(0, 1)
+	written := writeSmallFleet(cluster)
+	cluster.SetRefusal(func(topology.NodeID, topology.ShardID) error {
+		<-blocked.Done()
+		return nil
+	})
+	requireCompleteReadings(t, cluster.Services[1], written, makeRequest(t, `power`))
+	if string(actual) != expected {
+		t.Errorf("the answer begins with %q, expected two keepalives", actual)
+	}
+}

@@ -4,13 +4,21 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // TestRepeatedSelectorsSeeNewSeries repeats queries while sources and fields appear and leaders change.
@@ -66,5 +74,116 @@ func TestRenewedShardShowsWholeBatches(t *testing.T) {
 	})
 	if err != nil || renewedCount == 0 {
 		t.Fatalf("%d sources showed the second batch, expected some; error %v", renewedCount, err)
+	}
+}
+
+// A snapshot shares the catalog of its store, so it also sees the names of later series.
+func TestSeriesThatAppearsDuringAQueryIsNeitherSilentNorAGap(t *testing.T) {
+	now := time.Now().UnixNano()
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	cluster.ApplyEverywhere(store.EncodeRetention(origin, math.MinInt64))
+	writeCount := 0
+	cluster.SetRacingCommand(func() []byte {
+		writeCount++
+		command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+		for _, turbine := range []string{"t0", fmt.Sprint("t", writeCount)} {
+			command = row.AppendNamedRow(command, querytest.MakeKey("turbine", turbine), now, row.NamedField{Name: fmt.Sprint("s", writeCount), Value: row.IntValue(1)})
+		}
+		return command
+	})
+	request := makeRequest(t, `{turbine!=""}`)
+	actual := map[string][]string{}
+	request.Range = row.TimeRange{Min: math.MinInt64, Max: now + minute}
+	if err := cluster.Services[0].Silent(t.Context(), request, now-hour, collectLatest(t, actual)); err != nil || len(actual) > 0 {
+		t.Errorf("Silent = %v, %v; expected no series", actual, err)
+	}
+	clear(actual)
+	request.Range.Min = now - minute
+	if err := cluster.Services[0].Gaps(t.Context(), request, 90*time.Second, collectReadings(t, actual)); err != nil || len(actual) > 0 {
+		t.Errorf("Gaps = %v, %v; expected none", actual, err)
+	}
+}
+
+// The catalog defines the names of a batch one by one, so a list with later names could have only some of them.
+func TestLabelListsOmitSeriesThatAppearDuringTheQuery(t *testing.T) {
+	for _, selectors := range [][]string{nil, {`{turbine!=""}`}} {
+		for label, expected := range map[string][]string{"": {row.FieldLabel, "a1", "turbine"}, "turbine": {"t0", "t1"}, row.FieldLabel: {"s1"}} {
+			cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+			writeCount := 0
+			cluster.SetRacingCommand(func() []byte {
+				writeCount++
+				field := row.NamedField{Name: fmt.Sprint("s", writeCount), Value: row.IntValue(1)}
+				command := row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), querytest.MakeKey("turbine", "t0"), origin, field)
+				return row.AppendNamedRow(command, querytest.MakeKey(fmt.Sprint("a", writeCount), "x", "turbine", fmt.Sprint("t", writeCount)), origin, field)
+			})
+			listLabels := func() ([]string, error) {
+				if label == "" {
+					return cluster.Services[0].LabelNames(t.Context(), makeRequest(t, selectors...))
+				}
+				return cluster.Services[0].LabelValues(t.Context(), makeRequest(t, selectors...), label)
+			}
+			for _, expected := range [][]string{nil, expected} {
+				if actual, err := listLabels(); err != nil || !slices.Equal(actual, expected) {
+					t.Errorf("label %q of %v = %v, %v; expected %v", label, selectors, actual, err, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestLabelsAreListedWithinTheRange(t *testing.T) {
+	cluster := querytest.NewCluster(t, threeNodes)
+	write := func(timestamp int64, name string, labels ...string) {
+		cluster.Write(querytest.MakeKey(labels...), timestamp, row.NamedField{Name: name, Value: row.IntValue(1)})
+	}
+	write(origin, "power", "turbine", "retired", "model", "old")
+	write(origin, "torque", "turbine", "live")
+	write(origin+3*day, "power", "turbine", "live")
+	cluster.ApplyEverywhere(store.EncodeRetention(origin+day, math.MinInt64))
+	recent, expired := row.TimeRange{Min: origin + 2*day, Max: origin + 4*day}, row.TimeRange{Min: origin, Max: origin + hour}
+	for _, test := range []struct {
+		times    row.TimeRange
+		label    string
+		expected []string
+	}{
+		{recent, "turbine", []string{"live"}},
+		{recent, row.FieldLabel, []string{"power"}},
+		{recent, "model", nil},
+		{recent, "", []string{row.FieldLabel, "turbine"}},
+		{expired, "turbine", []string{"live", "retired"}},
+		{expired, row.FieldLabel, []string{"power", "torque"}},
+		{expired, "", []string{row.FieldLabel, "model", "turbine"}},
+	} {
+		for _, selectors := range [][]string{nil, {`{turbine!=""}`}} {
+			for _, service := range cluster.Services {
+				request := makeRequest(t, selectors...)
+				request.Range = test.times
+				request.FiltersLabels = true
+				actual, err := service.LabelNames(t.Context(), request)
+				if test.label != "" {
+					actual, err = service.LabelValues(t.Context(), request, test.label)
+				}
+				if err != nil || !slices.Equal(actual, test.expected) {
+					t.Fatalf("label %q of %v in %v = %v, %v; expected %v", test.label, selectors, test.times, actual, err, test.expected)
+				}
+			}
+		}
+	}
+}
+
+// The search takes minutes, and matches no series, so nothing else looks at the clock.
+func TestSelectorWithManyMatchersStopsAtTheTimeout(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, MemoryBytes: 1 << 30})
+	for turbine := range 20_000 {
+		cluster.Write(querytest.MakeKey("farm", "a", "turbine", fmt.Sprint(turbine)), 0, row.NamedField{Name: "power", Value: row.IntValue(1)})
+	}
+	matchers := slices.Repeat([]*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "farm", "x")}, 1_000_000)
+	matchers = append(matchers, labels.MustNewMatcher(labels.MatchNotEqual, "farm", "a"))
+	request := query.Request{Selectors: [][]*labels.Matcher{matchers}, Timeout: 200 * time.Millisecond}
+	start := time.Now()
+	err := cluster.Services[0].Windows(t.Context(), request, aggregate.Windows{Step: 1, Length: 1000, Count: 1, Function: aggregate.WindowLatest},
+		func(*query.Series, []int64, *codec.Column) error { return nil })
+	if elapsed := time.Since(start); !errors.Is(err, query.ErrTimeout) || elapsed > 30*time.Second {
+		t.Fatalf("error = %v after %v, expected %v at once", err, elapsed, query.ErrTimeout)
 	}
 }

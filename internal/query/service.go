@@ -5,91 +5,58 @@
 // shards and stream the result back. A method that returns nil has visited the
 // complete answer; after an error the caller must discard what it received.
 // Series arrive in no particular order, except groups, which are sorted.
+//
+// This package admits queries, and shares executions among equal ones. A query then passes through these:
+//
+//   - plan: the request, its selectors, and its encoding between nodes.
+//   - fanout: the choice of replicas, relays, retries and cursors.
+//   - exec: the work on one node's shards, with one file per operation, and the result cache.
+//   - aggregate: buckets, groups and windows. A new aggregate function goes there.
+//   - pages: the encoding of results between exec and fanout.
+//   - format: JSON, CSV, line protocol and Parquet for the client.
+//
+// Package resources accounts for the time and the memory that they use.
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
-	"github.com/juniper-grid/sensorlog/internal/replication/replica"
-	"github.com/juniper-grid/sensorlog/internal/replication/transport"
-	"github.com/juniper-grid/sensorlog/internal/sys/cache"
+	"github.com/juniper-grid/sensorlog/internal/query/fanout"
+	"github.com/juniper-grid/sensorlog/internal/query/pages"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/query/resources"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
-const cachePartitionCount = 16
-
-// Engine is the part of engine.Engine that queries use.
-type Engine interface {
-	Read(ctx context.Context, shards []topology.ShardID, linearizable bool) []replica.ReadResult
-	ReadWithPeers(ctx context.Context, shards []topology.ShardID) []replica.ReadResult
-	FindLeaders(ctx context.Context, shards []topology.ShardID, refresh bool) []topology.NodeID
-}
-
-// Transport is the part of transport.Transport that queries use.
-type Transport interface {
-	HandleExchange(path string, handler transport.ExchangeHandler)
-	Exchange(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error)
-}
-
-// Config holds the dependencies of a Service.
-type Config struct {
-	Router    Router
-	Node      topology.NodeID
-	Engine    Engine
-	Transport Transport
-	// Placement returns the nodes that hold a replica of shard.
-	Placement func(shard topology.ShardID) []topology.NodeID
-	// IsMoveTarget reports whether a move in progress adds this node to shard. It may be nil.
-	IsMoveTarget func(shard topology.ShardID) bool
-	Queue        *admission.Queue
-	// Memory is the node's budget. One query may use half of the class memory.Queries.
-	Memory     *memory.Budget
-	Registerer prometheus.Registerer // May be nil.
-}
-
 // Service runs queries. It is safe for concurrent use.
 type Service struct {
-	config             Config
-	retryTimeout       time.Duration
-	maxHeldBytes       int
-	memory             memoryBudget
-	pinned             pinnedMemtables
-	results            *resultCache
-	health             healthTable
-	isSearchingLeaders atomic.Bool // searchLeaders is running.
-	streamedPartCount  atomic.Int64
-	sharedAnswers      sharingTable[bool]
-	sharedFrames       sharingTable[byte]
-	metrics            struct {
+	config        Config
+	budget        *resources.Budget
+	dispatcher    *fanout.Dispatcher
+	sharedAnswers sharingTable[bool]
+	sharedFrames  sharingTable[byte]
+	metrics       struct {
 		durations     *prometheus.HistogramVec
 		failures      *prometheus.CounterVec
 		refusals      prometheus.Counter // One of failures.
-		retries       prometheus.Counter
 		sharedAnswers prometheus.Counter
 	}
 }
 
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
-	s := &Service{config: config, retryTimeout: defaultRetryTimeout, memory: memoryBudget{node: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Queries)}}
-	s.maxHeldBytes = defaultMaxHeldBytes
-	s.memory.longWorkerBytes.Store(initialLongWorkerBytes)
-	config.Queue.SetGate(admission.LongQuery, s.memory.hasSpareMemory)
-	s.results = cache.New[resultKey, *shardResult](config.Memory, cachePartitionCount)
+	budget := resources.NewBudget(config.Queue, config.Memory)
+	s := &Service{config: config, budget: budget, dispatcher: fanout.NewDispatcher(config, budget)}
 	factory := promauto.With(config.Registerer)
 	s.metrics.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "sensorlog_query_duration_seconds", Help: "Duration of the queries that this node coordinated.",
@@ -99,27 +66,21 @@ func NewService(config Config) *Service {
 		Name: "sensorlog_query_failures_total", Help: "Queries that this node coordinated and that failed.",
 	}, []string{"reason"})
 	s.metrics.refusals = s.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded])
-	s.metrics.retries = factory.NewCounter(prometheus.CounterOpts{
-		Name: "sensorlog_query_retries_total", Help: "Repeated requests for shards that did not answer.",
-	})
-	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "sensorlog_query_streamed_parts_total", Help: "Results of shards that were too large to hold back until their end.",
-	}, func() float64 { return float64(s.streamedPartCount.Load()) })
 	s.metrics.sharedAnswers = factory.NewCounter(prometheus.CounterOpts{
 		Name: "sensorlog_query_shared_answers_total", Help: "Queries of clients and nodes that were answered by one execution with equal ones.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_running", Help: "Queries that this node coordinates or executes."},
-		func() float64 { return float64(s.memory.queryCount.Load()) })
+		func() float64 { return float64(s.budget.QueryCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of buffers, groups, label sets and the flushed memtables that queries still read."},
 		func() float64 { return float64(config.Memory.UsedBytes(memory.Queries)) })
-	config.Transport.HandleExchange(peerPath, s.newPeerHandler(peerPath, s.executeShards))
-	config.Transport.HandleExchange(relayPath, s.newPeerHandler(relayPath, s.relayBranch))
+	config.Transport.HandleExchange(fanout.PeerPath, s.newPeerHandler(fanout.PeerPath, s.executeShards))
+	config.Transport.HandleExchange(fanout.RelayPath, s.newPeerHandler(fanout.RelayPath, s.dispatcher.RelayBranch))
 	return s
 }
 
 // Readings visits every reading in the range.
 func (s *Service) Readings(ctx context.Context, request Request, visit ReadingsVisitor) error {
-	return s.run(ctx, &plan{Request: request, operation: operationReadings}, &pageDecoder{visitReadings: visit}, nil)
+	return s.run(ctx, &plan.Plan{Request: request, Operation: plan.OperationReadings}, &pages.Decoder{VisitReadings: visit}, nil)
 }
 
 // Latest visits the last reading in the range of each series.
@@ -130,98 +91,54 @@ func (s *Service) Latest(ctx context.Context, request Request, visit LatestVisit
 // Silent is like Latest, but omits the series whose last reading in the range is after the timestamp since.
 // It adds the series that a wrong clock or retention hides from Latest; see listSilentSeries.
 func (s *Service) Silent(ctx context.Context, request Request, since int64, visit LatestVisitor) error {
-	return s.run(ctx, &plan{Request: request, operation: operationLatest, latestBefore: since}, &pageDecoder{visitLatest: visit}, nil)
+	return s.run(ctx, &plan.Plan{Request: request, Operation: plan.OperationLatest, LatestBefore: since}, &pages.Decoder{VisitLatest: visit}, nil)
 }
 
 // Gaps visits the intervals longer than maxGap between neighboring readings, or
 // between a reading and an edge of the range, which must be bounded. Each
 // timestamp is the start of a gap, and each value is its end as an integer.
 func (s *Service) Gaps(ctx context.Context, request Request, maxGap time.Duration, visit ReadingsVisitor) error {
-	return s.run(ctx, &plan{Request: request, operation: operationGaps, minGap: maxGap}, &pageDecoder{visitReadings: visit}, nil)
+	return s.run(ctx, &plan.Plan{Request: request, Operation: plan.OperationGaps, MinGap: maxGap}, &pages.Decoder{VisitReadings: visit}, nil)
 }
 
 // Aggregate visits the buckets that hold a numeric reading or, for the time-weighted functions, covered time.
 func (s *Service) Aggregate(ctx context.Context, request Request, aggregation aggregate.Aggregation, visit BucketsVisitor) error {
-	p := &plan{Request: request, operation: operationAggregate, aggregation: aggregation}
+	p := &plan.Plan{Request: request, Operation: plan.OperationAggregate, Aggregation: aggregation}
 	if aggregation.Grouping == nil {
-		return s.run(ctx, p, &pageDecoder{visitBuckets: visit}, nil)
+		return s.run(ctx, p, &pages.Decoder{VisitBuckets: visit}, nil)
 	}
 	return s.runGrouped(ctx, p, visit)
 }
 
-// errCancelingGroup reports that the results of a PromQL group's series cancel.
-var errCancelingGroup = errors.New("the series of a group cancel")
-
-// runGrouped merges the partial groups of all nodes, and then visits them.
-func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
-	startTime := time.Now()
-	if err := s.mergeGroups(ctx, *p, false, visit); !errors.Is(err, errCancelingGroup) {
-		return err
-	}
-	timeout := cmp.Or(p.Timeout, DefaultTimeout)
-	ctx, cancel := context.WithDeadlineCause(ctx, startTime.Add(timeout), newTimeoutError(timeout))
-	defer cancel()
-	return s.mergeGroups(ctx, *p, true, visit)
-}
-
-// mergeGroups visits nothing before every node has answered. Prometheus adds the series of a group in one compensated sum, and
-// its conformance tests require that. So a PromQL group that cancels returns errCancelingGroup, unless isBySeries has the
-// nodes send each series.
-func (s *Service) mergeGroups(ctx context.Context, p plan, isBySeries bool, visit BucketsVisitor) error {
-	groups := groupTable{memory: reservation{budget: &s.memory}}
-	defer groups.memory.release()
-	grouping := p.aggregation.Grouping
-	if isBySeries {
-		p.aggregation.Grouping = &aggregate.Grouping{Without: true} // Only groups have a bucket for each window, so each series becomes one.
-		p.avoidsRelays = true
-	}
-	merge := func(series *Series, buckets []aggregate.Bucket) error {
-		key, name := series.Key, series.Name
-		if isBySeries {
-			key, name = grouping.FindGroup(key, name)
-		}
-		return groups.add(key, name, buckets, p.evaluation.Statistics())
-	}
-	return s.run(ctx, &p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
-		merged := groups.table.TakeGroups()
-		if !isBySeries && p.operation == operationWindows && p.aggregation.HasSum() && slices.ContainsFunc(merged, (*aggregate.Group).HasCancellation) {
-			return errCancelingGroup
-		}
-		return visitGroups(merged, func(series *Series, buckets []aggregate.Bucket) error {
-			return c.pacer.runPaced(c.ctx, func() error { return visit(series, buckets) })
-		})
-	})
-}
-
 // Series visits the series that have a reading in the range. Request.MaxSeries does not apply.
 func (s *Service) Series(ctx context.Context, request Request, visit func(*Series) error) error {
-	return s.run(ctx, &plan{Request: request, operation: operationSeries}, &pageDecoder{visitSeries: visit}, nil)
+	return s.run(ctx, &plan.Plan{Request: request, Operation: plan.OperationSeries}, &pages.Decoder{VisitSeries: visit}, nil)
 }
 
 // LabelNames returns the sorted label names of the matching series, or of all
 // series if there is no selector. Only Request.FiltersLabels makes the range count.
 func (s *Service) LabelNames(ctx context.Context, request Request) ([]string, error) {
-	return s.collectTexts(ctx, &plan{Request: request, operation: operationLabelNames})
+	return s.collectTexts(ctx, &plan.Plan{Request: request, Operation: plan.OperationLabelNames})
 }
 
 // LabelValues is like LabelNames, for the values of one label.
 func (s *Service) LabelValues(ctx context.Context, request Request, name string) ([]string, error) {
-	return s.collectTexts(ctx, &plan{Request: request, operation: operationLabelValues, labelName: name})
+	return s.collectTexts(ctx, &plan.Plan{Request: request, Operation: plan.OperationLabelValues, LabelName: name})
 }
 
-func (s *Service) collectTexts(ctx context.Context, p *plan) ([]string, error) {
+func (s *Service) collectTexts(ctx context.Context, p *plan.Plan) ([]string, error) {
 	const entryBytes = 64
 	texts := map[string]struct{}{}
-	reserved := reservation{budget: &s.memory}
-	defer reserved.release()
+	reserved := resources.Reservation{Budget: s.budget}
+	defer reserved.Release()
 	addText := func(text []byte) error {
 		if _, isKnown := texts[string(text)]; isKnown {
 			return nil
 		}
 		texts[string(text)] = struct{}{}
-		return reserved.grow(len(text) + entryBytes)
+		return reserved.Grow(len(text) + entryBytes)
 	}
-	if err := s.run(ctx, p, &pageDecoder{visitText: addText}, nil); err != nil {
+	if err := s.run(ctx, p, &pages.Decoder{VisitText: addText}, nil); err != nil {
 		return nil, err
 	}
 	return slices.Sorted(maps.Keys(texts)), nil
@@ -231,17 +148,17 @@ var failureReasons = map[error]string{
 	ErrInvalid: "invalid", ErrLimit: "limit", ErrOverloaded: "overloaded", ErrUnavailable: "unavailable", ErrTimeout: "timeout",
 }
 
-func (s *Service) run(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) (err error) {
+func (s *Service) run(ctx context.Context, p *plan.Plan, decoder *pages.Decoder, finish fanout.Finisher) (err error) {
 	start := time.Now()
-	decoder.decoderBuffers = decoderBuffersPool.Get().(*decoderBuffers)
-	defer decoderBuffersPool.Put(decoder.decoderBuffers)
-	s.memory.queryCount.Add(1)
-	defer s.memory.queryCount.Add(-1)
-	err = p.prepare()
+	decoder.DecoderBuffers = pages.DecoderBuffersPool.Get().(*pages.DecoderBuffers)
+	defer pages.DecoderBuffersPool.Put(decoder.DecoderBuffers)
+	s.budget.QueryCount.Add(1)
+	defer s.budget.QueryCount.Add(-1)
+	err = p.Prepare()
 	if err == nil {
-		err = s.visitShards(ctx, p, decoder, finish)
+		err = s.dispatcher.VisitShards(ctx, p, decoder, finish)
 	}
-	s.metrics.durations.WithLabelValues(operationNames[p.operation]).Observe(time.Since(start).Seconds())
+	s.metrics.durations.WithLabelValues(plan.OperationNames[p.Operation]).Observe(time.Since(start).Seconds())
 	if err != nil {
 		for kind, reason := range failureReasons {
 			if errors.Is(err, kind) {
@@ -250,4 +167,36 @@ func (s *Service) run(ctx context.Context, p *plan, decoder *pageDecoder, finish
 		}
 	}
 	return err
+}
+
+// ListCurrentShards returns shards that hold every acknowledged reading that request matches.
+func (s *Service) ListCurrentShards(request Request) []topology.ShardID {
+	return s.config.Router.ListCurrentShards(request.Selectors)
+}
+
+// Windows visits the result of windows.Function for each series. Timestamps are
+// in milliseconds, so those of WindowReadings may repeat. request.Range is ignored.
+func (s *Service) Windows(ctx context.Context, request Request, windows aggregate.Windows, visit ReadingsVisitor) error {
+	return s.run(ctx, &plan.Plan{Request: request, Operation: plan.OperationWindows, Windows: windows}, &pages.Decoder{VisitReadings: visit}, nil)
+}
+
+// LatestInWindow is Latest for the time that windows span. Its timestamps are in nanoseconds.
+func (s *Service) LatestInWindow(ctx context.Context, request Request, windows aggregate.Windows, visit LatestVisitor) error {
+	p := &plan.Plan{Request: request, Operation: plan.OperationLatest, LatestBefore: math.MaxInt64, Windows: windows}
+	return s.run(ctx, p, &pages.Decoder{VisitLatest: visit}, nil)
+}
+
+// ReadingsInWindow is Readings for the time that windows span. Its timestamps are in nanoseconds.
+func (s *Service) ReadingsInWindow(ctx context.Context, request Request, windows aggregate.Windows, visit ReadingsVisitor) error {
+	p := &plan.Plan{Request: request, Operation: plan.OperationReadings, Windows: windows}
+	return s.run(ctx, p, &pages.Decoder{VisitReadings: visit}, nil)
+}
+
+// AggregateWindows is like Windows, but combines the numeric results of the series in each group.
+// A bucket holds one result per series, and its Start is the end of the window in milliseconds.
+func (s *Service) AggregateWindows(ctx context.Context, request Request, windows aggregate.Windows, functions []aggregate.Function, grouping aggregate.Grouping,
+	visit BucketsVisitor,
+) error {
+	aggregation := aggregate.Aggregation{Functions: functions, Grouping: &grouping}
+	return s.runGrouped(ctx, &plan.Plan{Request: request, Operation: plan.OperationWindows, Windows: windows, Aggregation: aggregation}, visit)
 }

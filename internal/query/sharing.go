@@ -92,7 +92,7 @@ func (t *sharingTable[Tag]) run(ctx context.Context, service *Service, key strin
 	service.metrics.sharedAnswers.Inc()
 	output := service.NewOutputPacer()
 	for _, piece := range batch.pieces {
-		if err := output.pacer.runPaced(ctx, func() error { return sink(piece.data, piece.tag) }); err != nil {
+		if err := output.pacer.RunPaced(ctx, func() error { return sink(piece.data, piece.tag) }); err != nil {
 			return err
 		}
 	}
@@ -181,7 +181,7 @@ func (t *sharingTable[Tag]) recordAnswer(ctx context.Context, service *Service, 
 	err := produce(func(data []byte, tag Tag) error {
 		// Slow clients keep recorded answers, which must leave memory for other queries.
 		if isRecording && batch.memory.SizeBytes()+int64(len(data)) <= maxSharedBytes &&
-			service.memory.readUsedBytes()+int64(len(data)) <= service.memory.limitBytes/4 {
+			service.budget.ReadUsedBytes()+int64(len(data)) <= service.budget.LimitBytes/4 {
 			batch.memory.Resize(batch.memory.SizeBytes() + int64(len(data)))
 			batch.pieces = append(batch.pieces, answerPiece[Tag]{bytes.Clone(data), tag})
 			return nil

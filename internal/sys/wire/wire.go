@@ -4,6 +4,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 )
 
 // ErrMalformed reports input that is truncated or holds an out-of-range value.
@@ -20,6 +21,22 @@ func AppendUvarints(dst []byte, values ...uint64) []byte {
 // AppendBytes appends data with a length prefix.
 func AppendBytes(dst, data []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(data))), data...)
+}
+
+// AppendStrings appends each of texts as AppendBytes does.
+func AppendStrings(dst []byte, texts ...string) []byte {
+	for _, text := range texts {
+		dst = append(binary.AppendUvarint(dst, uint64(len(text))), text...)
+	}
+	return dst
+}
+
+// AppendFloats appends the bits of each of numbers as a little-endian 64-bit word.
+func AppendFloats(dst []byte, numbers ...float64) []byte {
+	for _, number := range numbers {
+		dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(number))
+	}
+	return dst
 }
 
 // AppendBool appends value as one byte.
@@ -118,3 +135,6 @@ func (d *Decoder) FixedBytes(size int) []byte {
 	d.data = d.data[size:]
 	return value
 }
+
+// Float64 reads one number of AppendFloats.
+func (d *Decoder) Float64() float64 { return math.Float64frombits(d.Uint64()) }

@@ -1,0 +1,172 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/query/resources"
+)
+
+const (
+	// maxQueryWait is how long a query waits for its start, and a long one for memory.
+	maxQueryWait = 2 * time.Second
+)
+
+// Ticket is the permission to run a client's query. One goroutine owns it.
+type Ticket struct {
+	service *Service
+	slot    admission.Slot
+	account resources.Account
+	buffers resources.BufferCharge
+}
+
+// ErrQueueFull is the ErrOverloaded of a node that does not start a query.
+var ErrQueueFull = plan.WrapOverload(admission.Query.Refusal())
+
+// CheckQueue returns ErrQueueFull, and counts a failure, if a new query would wait for too long. It does not allocate.
+func (s *Service) CheckQueue() error {
+	if s.config.Queue.Admit(admission.Query) == nil {
+		return nil
+	}
+	s.metrics.refusals.Inc()
+	return ErrQueueFull
+}
+
+// Admit waits until the node has time for a client's new query, or returns ErrQueueFull. Call it before any work on the request.
+func (s *Service) Admit(ctx context.Context) (*Ticket, error) {
+	if err := s.CheckQueue(); err != nil {
+		return nil, err
+	}
+	queue := s.config.Queue
+	ticket := &Ticket{service: s, slot: admission.Slot{MayBlock: true}, account: resources.Account{Budget: s.budget}}
+	ticket.buffers.Account = &ticket.account
+	err := queue.Acquire(ctx, &ticket.slot, &ticket.account.Account, admission.Query, time.Now().Add(maxQueryWait))
+	if errors.Is(err, admission.ErrOverloaded) {
+		s.metrics.refusals.Inc()
+		return nil, ErrQueueFull
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ticket, nil
+}
+
+// admitForPeer is Admit for a part of a query that another node has admitted. After a success the caller releases slot.
+func (s *Service) admitForPeer(ctx context.Context, slot *admission.Slot) error {
+	if err := s.config.Queue.Admit(admission.PeerQuery); err != nil {
+		return plan.WrapOverload(err)
+	}
+	slot.MayBlock = true
+	return s.config.Queue.Acquire(ctx, slot, new(admission.Account), admission.PeerQuery, time.Time{})
+}
+
+// ChargePatterns must precede the parsing of selectors or PromQL expressions, which compiles their regular expressions.
+func (t *Ticket) ChargePatterns(texts []string) error {
+	var patterns RegexpMeter
+	for _, text := range texts {
+		if err := patterns.AddExpression(text); err != nil {
+			return err
+		}
+	}
+	return t.ChargeBuffers(patterns.MemoryBytes())
+}
+
+// ChargeBuffers accounts for memory that the caller holds until Release.
+func (t *Ticket) ChargeBuffers(sizeBytes int) error {
+	return t.buffers.Resize(int(t.buffers.SizeBytes) + sizeBytes)
+}
+
+// AdmitRange makes a query of a long range wait for memory, without keeping short ones out meanwhile.
+func (t *Ticket) AdmitRange(ctx context.Context, request Request) error {
+	if !request.HasLongRange() {
+		return nil
+	}
+	queue := t.service.config.Queue
+	t.slot.Release()
+	err := errors.Join(queue.Admit(admission.Scan), queue.Admit(admission.LongQuery))
+	if err == nil {
+		err = queue.Acquire(ctx, &t.slot, &t.account.Account, admission.LongQuery, time.Now().Add(maxQueryWait))
+	}
+	if !errors.Is(err, admission.ErrOverloaded) {
+		return err
+	}
+	t.service.metrics.refusals.Inc()
+	return plan.WrapOverload(err)
+}
+
+// Release must follow the answer.
+func (t *Ticket) Release() {
+	t.buffers.Release()
+	t.slot.Release()
+}
+
+// HasWaitingWork reports whether a write or a query is waiting for a core.
+func (s *Service) HasWaitingWork() bool {
+	_, writeCount := s.config.Queue.CountSlots(admission.LiveWrite)
+	_, queryCount := s.config.Queue.CountSlots(admission.Dashboard)
+	return writeCount+queryCount > 0
+}
+
+// Reservation accounts for a result that the caller of a Service retains. It is safe for concurrent use.
+type Reservation struct {
+	mutex       sync.Mutex
+	reservation resources.Reservation
+}
+
+// NewReservation returns an empty share of the memory for queries. The caller must release it.
+func (s *Service) NewReservation() *Reservation {
+	return &Reservation{reservation: resources.Reservation{Budget: s.budget}}
+}
+
+// QueryMemoryBytes returns the most memory that one query may retain.
+func (s *Service) QueryMemoryBytes() int64 { return s.budget.LimitBytes / 2 }
+
+// Grow records an allocation, and returns ErrLimit or ErrOverloaded if it is past a limit.
+func (r *Reservation) Grow(bytes int) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.reservation.Grow(bytes)
+}
+
+// Release returns all recorded bytes.
+func (r *Reservation) Release() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reservation.Release()
+}
+
+// RunEvaluation runs work that takes long and cannot be sliced, on a share of the cores. It may return ErrOverloaded instead.
+func (s *Service) RunEvaluation(ctx context.Context, work func()) error {
+	if err := s.config.Queue.Admit(admission.Evaluation); err != nil {
+		return plan.WrapOverload(err)
+	}
+	var slot admission.Slot
+	err := s.config.Queue.Acquire(ctx, &slot, new(admission.Account), admission.Evaluation, time.Now().Add(admission.Evaluation.MaxDelay()))
+	if errors.Is(err, admission.ErrOverloaded) {
+		return plan.WrapOverload(err)
+	} else if err != nil {
+		return err
+	}
+	defer slot.Release()
+	work()
+	return nil
+}
+
+// OutputPacer shares cores between queries and a goroutine that formats a result which it already holds.
+// The goroutine computes between Resume and Pause.
+type OutputPacer struct{ pacer resources.Pacer }
+
+// NewOutputPacer returns a paused OutputPacer.
+func (s *Service) NewOutputPacer() *OutputPacer {
+	return &OutputPacer{resources.Pacer{Account: s.budget.OpenAccount(&plan.Plan{}), Slot: admission.Slot{MayBlock: true}}}
+}
+
+// Resume waits for the goroutine's turn.
+func (p *OutputPacer) Resume(ctx context.Context) error { return p.pacer.Resume(ctx) }
+
+// Pause ends the turn, if there is one.
+func (p *OutputPacer) Pause() { p.pacer.Pause() }

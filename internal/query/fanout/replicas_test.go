@@ -1,0 +1,45 @@
+package fanout
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+)
+
+// Node n leads shard n-1 of three, and node 1 also leads shard 3.
+func TestBypassDependsOnTheDamagedShards(t *testing.T) {
+	type replicaLocation struct {
+		node  topology.NodeID
+		shard topology.ShardID
+	}
+	type nodeList = []topology.NodeID
+	for name, test := range map[string]struct {
+		damaged          []replicaLocation
+		silent, expected nodeList
+		failureCount     int
+	}{
+		"each leader":         {damaged: []replicaLocation{{1, 0}, {2, 1}, {3, 2}}, expected: nodeList{2, 1, 1, 1}},
+		"silent third node":   {damaged: []replicaLocation{{1, 0}, {2, 1}}, silent: nodeList{3}, expected: nodeList{2, 1, 3, 1}},
+		"only silent peers":   {damaged: []replicaLocation{{1, 0}}, silent: nodeList{2, 3}, expected: nodeList{1, 2, 3, 1}},
+		"retry":               {damaged: []replicaLocation{{1, 0}}, silent: nodeList{2, 3}, failureCount: 1, expected: nodeList{2, 2, 3, 1}},
+		"several of one node": {damaged: []replicaLocation{{1, 0}, {1, 1}}, silent: nodeList{2}, expected: nodeList{3, 2, 3, 3}},
+	} {
+		c := &coordinator{ctx: t.Context(), dispatcher: &Dispatcher{Config: Config{Placement: func(topology.ShardID) nodeList { return nodeList{1, 2, 3} }}}}
+		for _, location := range test.damaged {
+			failure := errors.New(plan.ReportDamagedShard(location.shard, store.ErrCorruption).Error()) // Only the message travels between nodes.
+			c.dispatcher.health.recordFailure(location.node, failure)
+		}
+		for _, node := range test.silent {
+			c.dispatcher.health.recordFailure(node, errPeerSilent)
+		}
+		actual := nodeList{1, 2, 3, 1}
+		c.bypassDamagedReplicas(attempt{Assignment: plan.Assignment{Shards: []topology.ShardID{0, 1, 2, 3}, Linearizable: true}, failureCount: test.failureCount}, actual)
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: the shards go to the nodes %v, expected %v", name, actual, test.expected)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/internal/query/pages"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/sys/runqueue"
+)
+
+// maxPlanCount is the number of outdated plans after which a query visits all shards.
+const maxPlanCount = 3
+
+// errOutdatedPlan means that a shard has refuted the query's list of shards.
+var errOutdatedPlan = errors.New("the list of shards is outdated")
+
+// VisitShards runs p on the shards that its selectors need, and passes their pages to decoder. finish may be nil.
+func (d *Dispatcher) VisitShards(ctx context.Context, p *plan.Plan, decoder *pages.Decoder, finish Finisher) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	expire := func() { cancel(plan.NewTimeoutError(p.Timeout)) }
+	defer runqueue.AfterFunc(p.Timeout, expire).Stop()
+	for range maxPlanCount {
+		visited, err := d.planRead(ctx, p)
+		if err != nil {
+			return err
+		}
+		err = d.coordinate(ctx, p, visited, decoder, finish)
+		if !errors.Is(err, errOutdatedPlan) {
+			return err
+		}
+	}
+	return d.coordinate(ctx, p, directory.ReadPlan{Shards: d.Config.Router.Layout().ListShards()}, decoder, finish)
+}
+
+// maxLookupDuration exceeds the time for which Router.PlanRead, which cannot be canceled, waits for the directory.
+const maxLookupDuration = 10 * time.Second
+
+// planRead abandons a lookup that outlasts the timeout of p.
+func (d *Dispatcher) planRead(ctx context.Context, p *plan.Plan) (directory.ReadPlan, error) {
+	selectors, isLinearizable := p.Selectors, p.Consistency == plan.ConsistencyLeader
+	lookUp := func() (visited directory.ReadPlan, err error) {
+		defer func() {
+			if recovered := recover(); recovered != nil {
+				err = plan.ReportPanic(recovered)
+			}
+		}()
+		if visited, err = d.Config.Router.PlanRead(selectors, isLinearizable); err != nil {
+			err = fmt.Errorf("%w: %w", plan.ErrUnavailable, err)
+		}
+		return visited, err
+	}
+	if p.Timeout >= maxLookupDuration {
+		return lookUp()
+	}
+	var visited directory.ReadPlan
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		visited, err = lookUp()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return visited, err
+	case <-ctx.Done():
+		return directory.ReadPlan{}, context.Cause(ctx)
+	}
+}
+
+// discardPlan ends the query's execution, and returns the cause.
+func (c *coordinator) discardPlan(refuted []directory.Condition) error {
+	for _, condition := range refuted {
+		c.dispatcher.Config.Router.DiscardCondition(condition)
+	}
+	c.cancel(errOutdatedPlan)
+	return errOutdatedPlan
+}

@@ -1,0 +1,66 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+)
+
+// Every error of a Service wraps one of these, unless it comes from the caller's visitor or context.
+var (
+	ErrInvalid     = aggregate.ErrInvalid
+	ErrLimit       = errors.New("query limit exceeded") // A narrower query may succeed.
+	ErrOverloaded  = errors.New("too many queries")     // The same query may succeed later.
+	ErrUnavailable = errors.New("shard unavailable")    // The same query may succeed later.
+	ErrTimeout     = errors.New("query timed out")
+)
+
+// WrapOverload turns a refusal of the admission queue or the memory budget into ErrOverloaded.
+func WrapOverload(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrOverloaded, err)
+}
+
+// NewTimeoutError returns the ErrTimeout of a query whose Request.Timeout is timeout.
+func NewTimeoutError(timeout time.Duration) error {
+	return fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, timeout)
+}
+
+// ReportPanic confines a defect to its query, which would otherwise stop every node that it reaches.
+func ReportPanic(recovered any) error {
+	slog.Error("query panicked", "panic", recovered, "stack", string(debug.Stack()))
+	return fmt.Errorf("query panicked: %v", recovered)
+}
+
+// RecoverPanic must be deferred. It turns a panic of a query's goroutine, which would end the process, into *err.
+func RecoverPanic(err *error) {
+	if recovered := recover(); recovered != nil {
+		*err = ReportPanic(recovered)
+	}
+}
+
+// damagePrefix starts the message of a read that has met damage. It is part of the protocol between nodes.
+const damagePrefix = "damaged replica of shard %d:"
+
+// ReportDamagedShard names shard in err if that reports damage or an unreadable file.
+func ReportDamagedShard(shard topology.ShardID, err error) error {
+	if errors.Is(err, store.ErrCorruption) || errors.Is(err, segment.ErrRead) {
+		return fmt.Errorf(damagePrefix+" %w", shard, err)
+	}
+	return err
+}
+
+// FindDamagedShard returns the shard that ReportDamagedShard has named in err, on any node.
+func FindDamagedShard(err error) (shard topology.ShardID, isFound bool) {
+	_, scanErr := fmt.Sscanf(err.Error(), damagePrefix, &shard)
+	return shard, scanErr == nil
+}

@@ -1,0 +1,63 @@
+package resources
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+)
+
+const (
+	// dashboardBudget is how long a query computes on a node before it has the priority of a scan.
+	dashboardBudget = 25 * time.Millisecond
+	// latestDashboardBudget replaces it for latest readings: a large farm's live panel must not queue behind scans.
+	latestDashboardBudget = 500 * time.Millisecond
+)
+
+// Account is the computing time and the buffers of one query on one node.
+type Account struct {
+	admission.Account
+	Budget        *Budget
+	dashboardTime time.Duration // The computing time after which the query has the priority of a scan.
+	bufferBytes   atomic.Int64
+}
+
+// OpenAccount returns the account of a query with the plan p.
+func (b *Budget) OpenAccount(p *plan.Plan) *Account {
+	opened := &Account{Budget: b, dashboardTime: dashboardBudget}
+	if p.Operation == plan.OperationLatest {
+		opened.dashboardTime = latestDashboardBudget
+	}
+	return opened
+}
+
+// Pacer charges the time of one goroutine to an account. The goroutine computes
+// between resume and pause, and never waits for another query or node there.
+type Pacer struct {
+	Account *Account
+	Slot    admission.Slot
+}
+
+func (p *Pacer) Resume(ctx context.Context) error {
+	priority := admission.Dashboard
+	if p.Account.ServiceTime() > p.Account.dashboardTime {
+		priority = admission.Scan
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return p.Account.Budget.Queue.Acquire(ctx, &p.Slot, &p.Account.Account, priority, time.Time{})
+}
+
+func (p *Pacer) Pause() { p.Slot.Release() }
+
+// RunPaced runs work as one slice.
+func (p *Pacer) RunPaced(ctx context.Context, work func() error) error {
+	if err := p.Resume(ctx); err != nil {
+		return err
+	}
+	defer p.Pause()
+	return work()
+}
