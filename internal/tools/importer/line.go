@@ -427,7 +427,9 @@ func (p *lineParser) buildKey(decoder *lineprotocol.Decoder) error {
 	})
 	p.key = p.key[:0]
 	for _, label := range p.labels {
-		if string(row.FindLabel(label, row.BucketLabel)) != row.DefaultBucket {
+		if bucket := row.FindLabel(label, row.BucketLabel); len(bucket) > 0 {
+			p.key = row.AppendKeyWithBucket(p.key, nil, row.NormalizeBucket(bucket))
+		} else {
 			p.key = append(p.key, label...)
 		}
 	}

@@ -113,7 +113,7 @@ func (o *Options) listDefaultLabels(measurement string) (labels []row.Label) {
 		labels = append(labels, row.Label{Name: row.MeasurementLabel, Value: measurement})
 	}
 	if o.Bucket != "" {
-		labels = append(labels, row.Label{Name: row.BucketLabel, Value: o.Bucket})
+		labels = append(labels, row.Label{Name: row.BucketLabel, Value: cmp.Or(row.NormalizeBucket(o.Bucket), row.DefaultBucket)})
 	}
 	for name, value := range o.AddTags {
 		labels = append(labels, row.Label{Name: name, Value: value})

@@ -286,7 +286,10 @@ func (c *converter) buildKey(cells []row.Value) error {
 				c.emptyTagHeader = c.columns[label.column].header
 			}
 		}
-		if len(value) > 0 && (label.name != row.BucketLabel || string(value) != row.DefaultBucket) {
+		if label.name == row.BucketLabel {
+			value = row.NormalizeBucket(value)
+		}
+		if len(value) > 0 {
 			c.key = row.AppendName(row.AppendName(c.key, label.name), value)
 		}
 	}

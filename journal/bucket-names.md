@@ -1,0 +1,22 @@
+# Bucket names
+
+**Problem.** InfluxDB's compatibility API names the default retention policy `wind/autogen` or `wind/`, and a dump calls it `wind`. They were three buckets, so the overlap of a migration summed to 500 instead of 250.
+`row.NormalizeBucket` now gives the label for every writer. The difficulty is a batch ID that 0.5.0 recorded, since the bucket is part of the fingerprint.
+
+| Fingerprint | A retry across the upgrade |
+|---|---|
+| The normalized name | 422 while the ID is recent, and later a second copy |
+| The name as sent | Recognized. But a source without a shard key is hashed with its bucket, and may move to a shard that knows the fingerprint from other rows. If its first attempt had failed, the retry would get 204 and store nothing |
+| The name as sent, unless a row changes its shard (chosen) | Recognized for turbines. Otherwise as in the first row: never a silent loss, and the merge removes a second copy |
+
+The check needs each row's source key, which the cache does not hold, so such a batch is parsed without the cache. Its cost was not measured.
+
+A binary request from an earlier client or spool is normalized by the node, which withholds the IDs, because the client would compute name checksums from its own spelling. The client has chosen the shards,
+so a row that would move keeps its name; refusing it would lose it.
+
+Stored data is merged by export, import and deletion. Merging at read time would have had to resolve duplicates between two series on different shards.
+
+## accept_partial
+
+Refusing `accept_partial=false` outright would have made clients discard valid batches. The node checks all lines before it submits any, as InfluxDB 3 does. A shard's own limits come after other shards have committed,
+and undoing those would need a transaction across shards, so they still refuse single lines.
