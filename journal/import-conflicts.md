@@ -21,6 +21,8 @@ Five rounds of fixes left four known failures: an edited file, another machine, 
 - Numbers are compared by value, or a live `4i` would conflict with every `4` of a CSV file.
 
 A resumed import compares the unacknowledged blocks again. Reusing the first comparison would keep all batch IDs, but would overwrite what others wrote in between.
+Wrong guess: that a count of leading acknowledged blocks was enough. A small file was stored while the large one before it failed, and a correction of it then stopped the resumed import.
+The checkpoint now lists later acknowledged blocks too. After a kill, the last second's blocks can still be missing from it, which gives a conflict and no wrong value.
 
 ## Measurements
 

@@ -137,3 +137,17 @@ func TestOverwritingResumesOnlyAnImportThatOverwrote(t *testing.T) {
 	f.requireOutput("Resuming", append(arguments, overwriteFlag)...)
 	requirePowerValues(f, "[8.5 2.5]")
 }
+
+// The second batch is acknowledged while the first is not.
+func TestResumedImportSkipsALaterAcknowledgedBatch(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t2,2.5\n")
+	f.requireFailure("resumes the import", append(arguments, "--url", startFailingProxy(f, "0"), "--timeout", "5s")...)
+	f.requireCount(`power{turbine="t2"}`, 1)
+	importCorrection(f, "1700000600,t2,9.5\n")
+	f.requireOutput("Resuming an interrupted import after 1 batches", arguments...)
+	f.requireCount(`power{turbine="t1"}`, 1)
+	if actual := f.readReadings(`power{turbine="t2"}`)[0].Value; actual != 9.5 {
+		t.Errorf("the power of t2 is %v, expected the correction 9.5", actual)
+	}
+}

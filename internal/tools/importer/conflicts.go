@@ -68,8 +68,8 @@ type comparison struct {
 	equalCounts []int64
 }
 
-// compareFiles compares the blocks from firstBlockIndex on. The caller closes output, which is nil if the cluster has none of the readings.
-func (j *job) compareFiles(ctx context.Context, firstBlockIndex int) (*comparison, error) {
+// compareFiles compares the blocks that state does not count. The caller closes output, which is nil if the cluster has none of the readings.
+func (j *job) compareFiles(ctx context.Context, state *checkpoint) (*comparison, error) {
 	c := &comparison{job: j, lastStored: map[uint32]int64{}, equalCounts: make([]int64, len(j.files))}
 	if err := c.findLastStored(ctx); err != nil || len(c.lastStored) == 0 {
 		return c, err
@@ -78,9 +78,9 @@ func (j *job) compareFiles(ctx context.Context, firstBlockIndex int) (*compariso
 	if c.output, err = createOmissionFile(); err != nil {
 		return c, err
 	}
-	blockCount := 0
+	blockIndex := -1
 	err = j.visitAllBlocks(ctx, func(fileIndex int, b *block) error {
-		if blockCount++; blockCount <= firstBlockIndex {
+		if blockIndex++; state.isAcknowledged(blockIndex) {
 			return nil
 		}
 		c.addBlock(fileIndex, b)

@@ -106,7 +106,7 @@ func (j *job) loadFiles(ctx context.Context) error {
 		return err
 	}
 	if isResumed {
-		fmt.Fprintf(j.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount)
+		fmt.Fprintf(j.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount+len(state.LaterIndexes))
 	}
 	// A resumed import has passed the check of its measurements, and would find its own series.
 	if err := j.surveyFiles(ctx, !isResumed); err != nil {
@@ -114,7 +114,7 @@ func (j *job) loadFiles(ctx context.Context) error {
 	}
 	var stored *omissionFile
 	if j.OnConflict != OverwriteStored || len(j.mergeErrors) > 0 {
-		compared, err := j.compareFiles(ctx, state.AcknowledgedCount)
+		compared, err := j.compareFiles(ctx, state)
 		if compared.output != nil {
 			defer compared.output.file.Close()
 		}
@@ -164,9 +164,9 @@ func (j *job) checkComparison(compared *comparison, err error) error {
 func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissionFile) error {
 	sender := &uploader{config: j.Config, checkpoint: state, savedAt: time.Now(), reportRefusal: j.recordRefusal}
 	j.summary.SkippedCounts = state.Skipped
-	firstBlockIndex, blockIndex := state.AcknowledgedCount, -1
+	blockIndex := -1
 	err := j.visitAllBlocks(ctx, func(fileIndex int, b *block) (err error) {
-		if blockIndex++; blockIndex < firstBlockIndex {
+		if blockIndex++; state.isAcknowledged(blockIndex) {
 			return nil
 		}
 		omitted := &omissions{mask: newReadingMask(b)}
@@ -183,7 +183,9 @@ func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissi
 	if err == nil {
 		err = sender.awaitAll(ctx)
 	}
-	if err == nil && len(j.refusedRows) > 0 {
+	if err != nil {
+		sender.recordFinishedBlocks(ctx)
+	} else if len(j.refusedRows) > 0 {
 		j.summary.SeriesCount, err = j.countStoredSeries(ctx)
 	}
 	return err

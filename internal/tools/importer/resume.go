@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,12 +22,29 @@ const checkpointVersion = 1
 type checkpoint struct {
 	Version  int    `json:"version"`
 	ImportID string `json:"import_id"`
-	// AcknowledgedCount is the number of leading blocks that need not be sent again.
-	AcknowledgedCount int `json:"acknowledged_count"`
+	// AcknowledgedCount is the number of leading blocks that are stored, and LaterIndexes lists the other stored ones in ascending order.
+	// A resumed import neither compares nor sends them, so a correction of their readings is no conflict.
+	AcknowledgedCount int   `json:"acknowledged_count"`
+	LaterIndexes      []int `json:"later_indexes,omitempty"`
 	// Skipped counts the readings of those blocks that were not written.
 	Skipped SkippedCounts `json:"skipped"`
 
 	path string // Empty if the import cannot resume.
+}
+
+func (c *checkpoint) isAcknowledged(blockIndex int) bool {
+	_, found := slices.BinarySearch(c.LaterIndexes, blockIndex)
+	return found || blockIndex < c.AcknowledgedCount
+}
+
+func (c *checkpoint) addAcknowledged(b *pendingBlock) {
+	c.Skipped.add(b.skipped)
+	offset, _ := slices.BinarySearch(c.LaterIndexes, b.index)
+	c.LaterIndexes = slices.Insert(c.LaterIndexes, offset, b.index)
+	for len(c.LaterIndexes) > 0 && c.LaterIndexes[0] == c.AcknowledgedCount {
+		c.LaterIndexes = c.LaterIndexes[1:]
+		c.AcknowledgedCount++
+	}
 }
 
 func hashExecutable() (uint64, error) {

@@ -15,6 +15,8 @@ import (
 const (
 	maxPendingBlocks   = 8
 	checkpointInterval = time.Second
+	// finalWaitTimeout is how long a failed import waits for each further pending block.
+	finalWaitTimeout = 100 * time.Millisecond
 )
 
 // uploader sends blocks. The client keeps the order of those that overlap, and divides those that are too large.
@@ -45,8 +47,8 @@ func (u *uploader) sendBlock(ctx context.Context, b *block, sent *pendingBlock) 
 			return err
 		}
 	}
-	u.pending = append(u.pending, sent)
 	if len(b.lines) == 0 {
+		u.pending = append(u.pending, sent)
 		return nil
 	}
 	u.batch.Reset()
@@ -56,7 +58,9 @@ func (u *uploader) sendBlock(ctx context.Context, b *block, sent *pendingBlock) 
 		return err
 	}
 	sent.lines, sent.fieldCounts = slices.Clone(b.lines), slices.Clone(b.fieldCounts)
-	sent.receipt, err = u.config.Client.Send(ctx, &u.batch)
+	if sent.receipt, err = u.config.Client.Send(ctx, &u.batch); err == nil {
+		u.pending = append(u.pending, sent)
+	}
 	return err
 }
 
@@ -84,7 +88,7 @@ func (u *uploader) awaitOldest(ctx context.Context) error {
 	case err != nil:
 		return err
 	case len(refusedRows) > 0:
-		// The checkpoint stays before this block, so a resumed import reports these rows too.
+		// The checkpoint omits this block, so a resumed import reports these rows too.
 		var refused Findings
 		var readingCount int64
 		for _, refusedRow := range refusedRows {
@@ -92,9 +96,8 @@ func (u *uploader) awaitOldest(ctx context.Context) error {
 			readingCount += int64(oldest.fieldCounts[refusedRow.Index])
 		}
 		u.reportRefusal(oldest.fileIndex, refused, readingCount)
-	case oldest.index == u.checkpoint.AcknowledgedCount:
-		u.checkpoint.AcknowledgedCount++
-		u.checkpoint.Skipped.add(oldest.skipped)
+	default:
+		u.checkpoint.addAcknowledged(oldest)
 	}
 	u.pending = slices.Delete(u.pending, 0, 1)
 	if time.Since(u.savedAt) < checkpointInterval {
@@ -109,4 +112,15 @@ func (u *uploader) awaitAll(ctx context.Context) (err error) {
 		err = u.awaitOldest(ctx)
 	}
 	return err
+}
+
+// recordFinishedBlocks adds to the checkpoint the blocks that were acknowledged after one that has failed.
+func (u *uploader) recordFinishedBlocks(ctx context.Context) {
+	for _, b := range u.pending {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalWaitTimeout)
+		if refusedRows, err := u.awaitBlock(ctx, b); err == nil && len(refusedRows) == 0 {
+			u.checkpoint.addAcknowledged(b)
+		}
+		cancel()
+	}
 }
