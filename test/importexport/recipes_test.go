@@ -17,25 +17,35 @@ import (
 // recipePattern captures a script and its expected output.
 var recipePattern = regexp.MustCompile("(?s)```sh\n(.*?)```\n```text\n(.*?)```")
 
-func TestRecipes(t *testing.T) {
-	f := startFixture(t)
+// loadRecipes returns the matches of recipePattern in docs/recipes.md, and puts the binary on the path of their scripts.
+func loadRecipes(f *fixture) [][]string {
 	page, err := os.ReadFile("../../docs/recipes.md")
 	if err != nil {
-		t.Fatal(err)
+		f.Fatal(err)
 	}
 	recipes := recipePattern.FindAllStringSubmatch(string(page), -1)
 	if scriptCount := strings.Count(string(page), "```sh"); len(recipes) != scriptCount || scriptCount == 0 {
-		t.Fatalf("%d of %d scripts are followed by their output", len(recipes), scriptCount)
+		f.Fatalf("%d of %d scripts are followed by their output", len(recipes), scriptCount)
 	}
-	if err := os.Symlink(harness.Binary(t), filepath.Join(f.directory, "sensorlog")); err != nil {
-		t.Fatal(err)
+	if err := os.Symlink(harness.Binary(f), filepath.Join(f.directory, "sensorlog")); err != nil {
+		f.Fatal(err)
 	}
-	for _, recipe := range recipes {
-		command := exec.CommandContext(t.Context(), "bash", "-e", "-o", "pipefail", "-c", recipe[1])
-		command.Dir = f.directory
-		command.Env = slices.Concat(f.newCommand().Env, []string{"PATH=" + f.directory + ":" + os.Getenv("PATH")})
-		command.Stderr = t.Output()
-		if actual, err := command.Output(); err != nil || string(actual) != recipe[2] {
+	return recipes
+}
+
+func runScript(f *fixture, script string) (output string, err error) {
+	command := exec.CommandContext(f.Context(), "bash", "-e", "-o", "pipefail", "-c", script)
+	command.Dir = f.directory
+	command.Env = slices.Concat(f.newCommand().Env, []string{"PATH=" + f.directory + ":" + os.Getenv("PATH")})
+	command.Stderr = f.Output()
+	stdout, err := command.Output()
+	return string(stdout), err
+}
+
+func TestRecipes(t *testing.T) {
+	f := startFixture(t)
+	for _, recipe := range loadRecipes(f) {
+		if actual, err := runScript(f, recipe[1]); err != nil || actual != recipe[2] {
 			t.Errorf("%s\nreturned %v and printed\n%s\nexpected\n%s", recipe[1], err, actual, recipe[2])
 		}
 	}
