@@ -5,10 +5,12 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
@@ -25,6 +27,8 @@ type modelReading struct {
 	value     float64
 }
 
+var stalenessMarker = math.Float64frombits(value.StaleNaN)
+
 // exactTotal is a sum or an integral in rational arithmetic.
 type exactTotal struct {
 	total     big.Rat
@@ -40,7 +44,7 @@ func (e *exactTotal) addTerm(value *big.Rat, magnitude float64, weight int64) {
 
 func (e *exactTotal) addReadings(readings []modelReading, times row.TimeRange) {
 	for _, reading := range readings {
-		if times.Contains(reading.timestamp) {
+		if times.Contains(reading.timestamp) && !value.IsStaleNaN(reading.value) {
 			e.addTerm(new(big.Rat).SetFloat64(reading.value), math.Abs(reading.value), 1)
 		}
 	}
@@ -55,7 +59,7 @@ func (e *exactTotal) addIntervals(readings []modelReading, times row.TimeRange, 
 		}
 		limit := min(next.timestamp, reading.timestamp+int64(aggregation.MaxGap))
 		start, end := max(reading.timestamp, times.Min), min(limit, times.Max+1)
-		if start >= end || aggregation.Linear && limit < next.timestamp {
+		if start >= end || value.IsStaleNaN(reading.value) || aggregation.Linear && (limit < next.timestamp || value.IsStaleNaN(next.value)) {
 			continue
 		}
 		mean, magnitude := new(big.Rat).SetFloat64(reading.value), math.Abs(reading.value)
@@ -99,8 +103,8 @@ func (m sumModel) requireAggregates(t *testing.T, cluster *querytest.Cluster, ti
 	err := cluster.Services[0].Aggregate(t.Context(), query.Request{Selectors: [][]*labels.Matcher{{matcher}}, Range: times}, aggregation,
 		func(series *query.Series, chunk []aggregate.Bucket) error {
 			var turbine int64
-			if _, value, _, hasLabel := row.CutLabel(series.Key); hasLabel {
-				turbine = int64(value[0] - '0')
+			if _, text, _, hasLabel := row.CutLabel(series.Key); hasLabel {
+				turbine = int64(text[0] - '0')
 			}
 			for _, bucket := range chunk {
 				buckets[[2]int64{turbine, max(bucket.Start, times.Min)}] = bucket
@@ -166,7 +170,7 @@ var (
 	integralAggregates = []aggregate.Function{aggregate.FunctionIntegral, aggregate.FunctionTimeWeightedMean, aggregate.FunctionCoverage}
 )
 
-// generateSumModel returns up to four series over two days. Odd ones may negate their predecessor, so that their group cancels.
+// generateSumModel returns up to four series over two days, with staleness markers. Odd ones may negate their predecessor, so that their group cancels.
 func generateSumModel(random *rand.Rand) (model sumModel) {
 	generators := []func() float64{
 		func() float64 { return float64(random.IntN(400001)-200000) / 100 },
@@ -180,18 +184,43 @@ func generateSumModel(random *rand.Rand) (model sumModel) {
 		var readings []modelReading
 		if turbine%2 == 1 && random.IntN(2) == 0 {
 			for _, reading := range model[turbine-1] {
-				readings = append(readings, modelReading{reading.timestamp, -reading.value})
+				if !value.IsStaleNaN(reading.value) {
+					reading.value = -reading.value
+				}
+				readings = append(readings, reading)
 			}
 		} else {
-			generateValue := generators[random.IntN(len(generators))]
+			generateValue, markerPercent := generators[random.IntN(len(generators))], []int{0, 1, 10, 60}[random.IntN(4)]
+			maxInterval := []time.Duration{40 * time.Minute, 40 * time.Minute, 90 * time.Second}[random.IntN(3)] // The last gets all rollup levels.
 			for timestamp := random.Int64N(segment.Hour); timestamp < 2*segment.Day; {
 				readings = append(readings, modelReading{timestamp, generateValue()})
-				timestamp += 1 + random.Int64N(int64(40*time.Minute)>>random.IntN(12))
+				if random.IntN(100) < markerPercent {
+					readings[len(readings)-1].value = stalenessMarker
+				}
+				timestamp += 1 + random.Int64N(int64(maxInterval)>>random.IntN(12))
+				if random.IntN(500) == 0 { // The first millisecond of a bucket has records of its own.
+					timestamp += segment.Hour - timestamp%segment.Hour
+				}
 			}
 		}
 		model = append(model, readings)
 	}
 	return model
+}
+
+// reviseReadings deletes short ranges, and overwrites readings with numbers and staleness markers.
+func (m sumModel) reviseReadings(cluster *querytest.Cluster, random *rand.Rand) {
+	for turbine := range m {
+		start := random.Int64N(2 * segment.Day)
+		deleted := row.TimeRange{Min: start, Max: start + random.Int64N(segment.Hour)}
+		cluster.Delete(fmt.Sprintf(`{turbine="%d"}`, turbine), deleted)
+		m[turbine] = slices.DeleteFunc(m[turbine], func(reading modelReading) bool { return deleted.Contains(reading.timestamp) })
+		for range 10 {
+			reading := &m[turbine][random.IntN(len(m[turbine]))]
+			reading.value = []float64{7, stalenessMarker}[random.IntN(2)]
+			writeReading(cluster, labels.FromStrings("__name__", "power", "turbine", fmt.Sprint(turbine)), reading.timestamp, row.FloatValue(reading.value))
+		}
+	}
 }
 
 func TestSumsAndIntegralsAreWithinTheTolerance(t *testing.T) {
@@ -201,9 +230,10 @@ func TestSumsAndIntegralsAreWithinTheTolerance(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			cluster, model := querytest.NewCluster(t, querytest.Options{NodeCount: 2, ShardCount: 3}), generateSumModel(random)
 			model.writeReadings(cluster)
-			for stage, advance := range []func(){func() {}, cluster.Compact, func() { expireReadings(cluster, 1) }} {
+			revise, expire := func() { model.reviseReadings(cluster, random) }, func() { expireReadings(cluster, 1) }
+			for stage, advance := range []func(){func() {}, cluster.Compact, revise, cluster.Compact, expire} {
 				advance()
-				alignment := []int64{1, 1, segment.TenMinutes}[stage]
+				alignment := []int64{1, 1, 1, 1, segment.TenMinutes}[stage]
 				for range 8 {
 					start := random.Int64N(segment.Day) / alignment * alignment
 					times := row.TimeRange{Min: start, Max: start + (segment.Hour+random.Int64N(2*segment.Day))/alignment*alignment - 1}

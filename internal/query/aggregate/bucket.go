@@ -103,10 +103,10 @@ func (b *Bucket) addRecord(record *rollup.Record, needed Statistics, isLinear bo
 	if needed&StatisticIntegral == 0 || record.Count == 1 {
 		return
 	}
-	b.CoveredNanoseconds += float64(record.LastTimestamp - record.FirstTimestamp)
+	integral, uncovered := record.HeldIntegral, record.HeldUncovered
 	if isLinear {
-		b.addIntegral(record.LinearIntegral, record.IsIntegralScaled)
-	} else {
-		b.addIntegral(record.HeldIntegral, record.IsIntegralScaled)
+		integral, uncovered = record.LinearIntegral, record.LinearUncovered
 	}
+	b.addIntegral(integral, record.IsIntegralScaled)
+	b.CoveredNanoseconds += float64(record.LastTimestamp - record.FirstTimestamp - uncovered)
 }

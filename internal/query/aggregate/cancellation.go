@@ -57,8 +57,8 @@ func HasImpreciseSum(summary *rollup.Summary) bool {
 }
 
 // visitFinestRecords reads the current series again: the 10-minute records that overlap times below the readings
-// floor, and then a record for each reading.
-func (e *Evaluator) visitFinestRecords(times row.TimeRange, visit func(*rollup.Record)) error {
+// floor, and then a record for each reading. Terminators are included unless rollup.FieldIntegrals is omitted.
+func (e *Evaluator) visitFinestRecords(times row.TimeRange, omitted rollup.Fields, visit func(*rollup.Record)) error {
 	if e.nestedReader == nil {
 		e.nestedReader = e.snapshot.NewReader()
 	}
@@ -69,6 +69,9 @@ func (e *Evaluator) visitFinestRecords(times row.TimeRange, visit func(*rollup.R
 			if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
 				single.SetReading(timestamps[index], rollup.Number{Kind: values.Kinds[index], Bits: values.Bits[index]})
 				visit(&single)
+			} else if omitted&rollup.FieldIntegrals == 0 && rollup.IsStalenessMarker(values.Kinds[index], values.Bits[index]) {
+				terminator := rollup.MakeTerminator(timestamps[index])
+				visit(&terminator)
 			}
 		}
 		return e.output.ChargeWork(end - start)
@@ -77,7 +80,7 @@ func (e *Evaluator) visitFinestRecords(times row.TimeRange, visit func(*rollup.R
 	expired := segment.Intersect(times, segment.Intersect(segment.From(floors.Rollups), segment.Before(floors.Readings)))
 	if expired.Min <= expired.Max {
 		scanner := store.Scanner{
-			MaxWidth: segment.TenMinutes, Omitted: rollup.FieldM2 | rollup.FieldDirections,
+			MaxWidth: segment.TenMinutes, Omitted: omitted | rollup.FieldM2 | rollup.FieldDirections,
 			VisitReadings: visitReadings,
 			VisitRecords: func(_ row.FieldIndex, records []rollup.Record) (int, error) {
 				for index := range records {
@@ -139,7 +142,7 @@ func (e *Evaluator) sumBuckets(buckets []Bucket) error {
 	times := row.TimeRange{Min: bounds.Min, Max: e.locateReadings(&buckets[len(buckets)-1]).Max}
 	var sum rollup.DecimalSum
 	var readingCount uint64
-	return e.visitFinestRecords(times, func(record *rollup.Record) {
+	return e.visitFinestRecords(times, rollup.FieldIntegrals, func(record *rollup.Record) {
 		if !times.Contains(record.FirstTimestamp) {
 			return
 		}

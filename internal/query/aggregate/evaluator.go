@@ -178,12 +178,9 @@ func (e *Evaluator) readSource(selection catalog.Selection) (err error) {
 
 // finishBuckets ends the current series. Its last value holds as if the next reading never came.
 func (e *Evaluator) finishBuckets() error {
-	if e.hasPrevious && !e.plan.aggregation.Linear {
-		if err := e.integrateAcrossBuckets(math.MaxInt64, 0); err != nil {
-			return err
-		}
+	if err := e.endPreviousValue(math.MaxInt64); err != nil {
+		return err
 	}
-	e.hasPrevious = false
 	return e.flushBuckets()
 }
 

@@ -42,12 +42,10 @@ func (e *Evaluator) integrateBuckets(buckets []Bucket) error {
 	}
 	exact.sums = make([]rollup.CompensatedSum, len(targets))
 	times := e.plan.addMargins(row.TimeRange{Min: exact.bounds[0].Min, Max: exact.bounds[len(targets)-1].Max})
-	if err := e.visitFinestRecords(times, exact.addRecord); err != nil {
+	if err := e.visitFinestRecords(times, 0, exact.addRecord); err != nil {
 		return err
 	}
-	if !e.plan.aggregation.Linear {
-		exact.addInterval(math.MaxInt64, 0)
-	}
+	exact.endValue(math.MaxInt64)
 	for index, bucket := range targets {
 		if total := exact.sums[index].Total(); rollup.IsFinite(total) {
 			bucket.Integral = total / 1e9
@@ -56,7 +54,19 @@ func (e *Evaluator) integrateBuckets(buckets []Bucket) error {
 	return nil
 }
 
+// endValue is Evaluator.endPreviousValue.
+func (i *integrator) endValue(timestamp int64) {
+	if !i.plan.aggregation.Linear {
+		i.addInterval(timestamp, 0)
+	}
+	i.hasOrigin = false
+}
+
 func (i *integrator) addRecord(record *rollup.Record) {
+	if record.IsTerminator {
+		i.endValue(record.FirstTimestamp)
+		return
+	}
 	i.addInterval(record.FirstTimestamp, record.First.Float64())
 	for i.next < len(i.bounds) && i.bounds[i.next].Max < record.FirstTimestamp {
 		i.next++

@@ -292,7 +292,7 @@ func (w *windower) sumPanes(panes []pane, low int, start int64) (_ float64, err 
 
 // sumReadings returns the sum of the current series' readings, each divided by divisor.
 func (w *windower) sumReadings(times row.TimeRange, divisor float64) (total rollup.CompensatedSum, err error) {
-	err = w.visitFinestRecords(times, func(record *rollup.Record) {
+	err = w.visitFinestRecords(times, rollup.FieldIntegrals, func(record *rollup.Record) {
 		// An edge can separate only the first reading from the rest; see splitAtEdge.
 		switch hasFirst, hasRest := times.Contains(record.FirstTimestamp), times.Contains(record.LastTimestamp); {
 		case hasFirst && hasRest:

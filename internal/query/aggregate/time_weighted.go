@@ -96,6 +96,12 @@ func (e *Evaluator) addEachRecord(field row.FieldIndex, records []rollup.Record)
 	}
 	for ; count < len(records); count++ {
 		record := &records[count]
+		if record.IsTerminator {
+			if err := e.endPreviousValue(record.FirstTimestamp); err != nil {
+				return count, err
+			}
+			continue
+		}
 		isInRange := e.plan.Range.Overlaps(record.Times())
 		if isInRange {
 			e.refusal = e.checkRecord(record)
@@ -133,6 +139,11 @@ func (e *Evaluator) addEachReading(field row.FieldIndex, timestamps []int64, col
 	needsDirection := e.plan.statistics&StatisticDirection != 0
 	e.floats = values.AppendFloats(e.floats[:0])
 	for start := 0; start < len(timestamps); start++ {
+		if rollup.IsStalenessMarker(values.Kinds[start], values.Bits[start]) {
+			if err := e.endPreviousValue(timestamps[start]); err != nil {
+				return err
+			}
+		}
 		if !rollup.IsNumeric(values.Kinds[start], values.Bits[start]) {
 			continue
 		}
@@ -149,6 +160,7 @@ func (e *Evaluator) addEachReading(field row.FieldIndex, timestamps []int64, col
 			return err
 		}
 		end := start + countThrough(timestamps[start:], min(e.bounds.Max, e.plan.Range.Max))
+		end = findStalenessMarker(values, start, end)
 		bucket.AddColumn(timestamps, values, start, end)
 		for index := start; index < end && needsDirection; index++ {
 			if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
@@ -161,6 +173,23 @@ func (e *Evaluator) addEachReading(field row.FieldIndex, timestamps []int64, col
 		start = end - 1
 	}
 	return e.output.ChargeWork(len(timestamps))
+}
+
+// findStalenessMarker returns the index of the first staleness marker in [start, end), or end.
+func findStalenessMarker(values *codec.Column, start, end int) int {
+	for start < end && !rollup.IsStalenessMarker(values.Kinds[start], values.Bits[start]) {
+		start++
+	}
+	return start
+}
+
+// endPreviousValue holds the previous reading until timestamp at most. Nothing is interpolated from it.
+func (e *Evaluator) endPreviousValue(timestamp int64) (err error) {
+	if e.hasPrevious && !e.plan.aggregation.Linear {
+		err = e.integrateAcrossBuckets(timestamp, 0)
+	}
+	e.hasPrevious = false
+	return err
 }
 
 // measureCoverage returns the nanoseconds from origin on that a reading at origin covers, if the next one is at next.

@@ -26,7 +26,7 @@ type Builder struct {
 	hasDirections bool
 	limit         int64 // The last timestamp that the last of Records can take.
 	floats        []float64
-	sums          recordSums // Of the last of Records.
+	sums          recordSums // Of the last of Records that has readings.
 }
 
 // Reset starts a series with buckets of the given width, and keeps the buffers.
@@ -49,28 +49,57 @@ func (b *Builder) findLimit(timestamp int64) int64 {
 	return bucket.Max
 }
 
-// AddRecord adds a record that lies within one bucket. It ignores a marker.
+// AddRecord adds a record that lies within one bucket. It ignores a marker that is not a terminator.
 func (b *Builder) AddRecord(record *Record) {
-	if record.Count == 0 {
+	if record.Count == 0 && !record.IsTerminator {
 		return
 	}
-	if last := len(b.Records) - 1; last >= 0 && record.LastTimestamp <= b.limit &&
-		record.FirstTimestamp-b.Records[last].LastTimestamp <= b.maxGap {
-		b.Records[last].extend(record)
-		return
+	if last := len(b.Records) - 1; last >= 0 && record.LastTimestamp <= b.limit {
+		tail := &b.Records[last]
+		switch {
+		case record.IsTerminator && tail.IsTerminator:
+			tail.LastTimestamp = record.LastTimestamp
+			return
+		case record.IsTerminator:
+		case !tail.IsTerminator && record.FirstTimestamp-tail.LastTimestamp <= b.maxGap:
+			tail.extend(record, record.FirstTimestamp)
+			return
+		case b.findFirstOpen() < last: // So a bucket has few records, however many staleness markers it has.
+			b.Records[last-1].extend(record, tail.FirstTimestamp)
+			b.Records = b.Records[:last]
+			return
+		}
 	}
 	b.Records = append(b.Records, *record)
-	b.sums.reset()
+	if !record.IsTerminator {
+		b.sums.reset()
+	}
 	b.limit = b.findLimit(record.LastTimestamp)
 }
 
-// AddReadings adds the numeric readings at the indexes [start, end).
+// findFirstOpen returns the index of the first record that later input can change: the last one, or the one before a
+// terminator that it can absorb. It returns 0 if there is none.
+func (b *Builder) findFirstOpen() int {
+	last := max(len(b.Records)-1, 0)
+	if last > 0 && b.Records[last].IsTerminator {
+		if end := b.Records[last-1].LastTimestamp; b.findLimit(end) == b.limit && b.Records[last].FirstTimestamp-end <= b.maxGap {
+			return last - 1
+		}
+	}
+	return last
+}
+
+// AddReadings adds the numeric readings and the staleness markers at the indexes [start, end).
 func (b *Builder) AddReadings(timestamps []int64, values *codec.Column, start, end int) {
 	run := codec.Column{Kinds: values.Kinds[start:end], Bits: values.Bits[start:end]}
 	timestamps = timestamps[start:end]
 	b.floats = run.AppendFloats(b.floats[:0])
 	for index := 0; index < len(timestamps); {
 		if !IsNumeric(run.Kinds[index], run.Bits[index]) {
+			if IsStalenessMarker(run.Kinds[index], run.Bits[index]) {
+				terminator := MakeTerminator(timestamps[index])
+				b.AddRecord(&terminator)
+			}
 			index++
 			continue
 		}
@@ -112,8 +141,8 @@ func (b *Builder) integrateRun(record *Record, timestamps []int64, floats []floa
 
 // TakeComplete removes and returns the records that later input cannot extend. They are valid until the next call.
 func (b *Builder) TakeComplete(dst []Record) []Record {
-	last := max(len(b.Records)-1, 0)
-	dst = append(dst[:0], b.Records[:last]...)
-	b.Records = b.Records[:copy(b.Records, b.Records[last:])]
+	open := b.findFirstOpen()
+	dst = append(dst[:0], b.Records[:open]...)
+	b.Records = b.Records[:copy(b.Records, b.Records[open:])]
 	return dst
 }

@@ -129,6 +129,9 @@ func (e *ChunkEncoder) AppendChunk(dst []byte, records []Record) []byte {
 		core.data = append(core.data, flags)
 		core.putUvarint(uint64(record.FirstTimestamp-end) / unit)
 		end = record.LastTimestamp
+		if record.IsTerminator {
+			end = record.FirstTimestamp
+		}
 		span := uint64(end-record.FirstTimestamp) / unit
 		switch flags & typeMask {
 		case typeStale:
@@ -144,6 +147,7 @@ func (e *ChunkEncoder) AppendChunk(dst []byte, records []Record) []byte {
 		}
 	}
 	e.putScaledIntegrals(records)
+	e.streams[streamSums].appendStalenessEntries(records)
 	dst = binary.AppendUvarint(dst, uint64(len(records))<<2|uint64(unitIndex))
 	dst = binary.AppendUvarint(dst, zigzag(records[0].FirstTimestamp))
 	for i := range e.streams {
@@ -252,6 +256,9 @@ func DecodeChunk(dst []Record, encoded []byte, omitted Fields) ([]Record, error)
 			core.Fail()
 		}
 		end = record.LastTimestamp
+	}
+	if d.needed&FieldIntegrals != 0 {
+		d.streams[streamSums].readStalenessEntries(records)
 	}
 	isMalformed := count == 0 || input.Err() != nil || input.Len() > 0 || core.Len() > 0
 	for i := range d.streams {

@@ -27,6 +27,7 @@ func buildRandomRecords(random *rand.Rand) []Record {
 	}
 	usual, jitter := drawers[random.IntN(len(drawers)-1)], []int64{1, 1e3, 1e9}[random.IntN(3)]
 	timestamp := []int64{math.MinInt64, -3600e9, 1_700_000_400e9, math.MaxInt64 - 1e15}[random.IntN(4)]
+	markerPercent := []int{0, 0, 2, 60}[random.IntN(4)]
 	var timestamps []int64
 	var values codec.Column
 	for range 1 + random.IntN(400) {
@@ -35,7 +36,9 @@ func buildRandomRecords(random *rand.Rand) []Record {
 		if random.IntN(50) == 0 {
 			timestamp += random.Int64N(1000) * 1e9
 		}
-		if len(timestamps) > 1 && random.IntN(200) == 0 {
+		if len(timestamps) > 1 && random.IntN(100) < markerPercent {
+			values.Append(stalenessMarker)
+		} else if len(timestamps) > 1 && random.IntN(200) == 0 {
 			values.Append(drawers[random.IntN(len(drawers))]())
 		} else {
 			values.Append(usual())
@@ -53,6 +56,7 @@ func isSameFloat(left, right, tolerance float64) bool {
 
 func isSameRecord(left, right *Record) bool {
 	return left.Count == right.Count && left.Times() == right.Times() && left.IsScaled == right.IsScaled && left.IsStale == right.IsStale &&
+		left.IsTerminator == right.IsTerminator && left.HeldUncovered == right.HeldUncovered && left.LinearUncovered == right.LinearUncovered &&
 		left.Depth == right.Depth && left.First.Value().Equal(right.First.Value()) && left.Last.Value().Equal(right.Last.Value()) &&
 		left.Min.Value().Equal(right.Min.Value()) && left.Max.Value().Equal(right.Max.Value()) &&
 		isSameFloat(left.Sum, right.Sum, 0) && isSameFloat(left.M2, right.M2, maxDerivationError) && left.HasIntegrals == right.HasIntegrals &&
@@ -102,6 +106,23 @@ func TestBuilderSeparatesEdgeReadingsAndLongGaps(t *testing.T) {
 				t.Fatalf("records of %v = %+v, expected the counts %v", width, builder.Records, expected)
 			}
 		}
+	}
+}
+
+func TestStalenessMarkersBetweenReadingsAddNoRecord(t *testing.T) {
+	var builder Builder
+	builder.Reset(finestWidth, false)
+	var records []Record
+	for second := range int64(599) { // Odd seconds are readings, and even ones markers.
+		var values codec.Column
+		values.Append([]row.Value{row.IntValue(2), stalenessMarker}[second%2])
+		builder.AddReadings([]int64{(second + 1) * 1e9}, &values, 0, 1)
+		records = append(records, builder.TakeComplete(nil)...)
+	}
+	records = append(records, builder.Records...)
+	if record := records[0]; len(records) != 1 || record.Count != 300 || record.HeldIntegral != 2*299 || record.HeldUncovered != 299e9 ||
+		record.LinearIntegral != 0 || record.LinearUncovered != 598e9 {
+		t.Fatalf("records = %+v, expected one that holds 2 for 299 of 598 s, and interpolates nothing", records)
 	}
 }
 

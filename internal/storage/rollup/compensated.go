@@ -125,6 +125,9 @@ func (s *recordSums) correctRecord(record *Record) {
 		s.sumPending()
 		replaceIfFinite(&record.Sum, s.sum.ComputeTotal())
 	}
+	if record.LinearUncovered > 0 { // leading and trailing include the intervals that staleness markers end.
+		return
+	}
 	minIntegral := minMean * float64(record.LastTimestamp-record.FirstTimestamp) / 1e9
 	if math.Abs(record.HeldIntegral) < minIntegral {
 		s.sumPending()

@@ -25,7 +25,12 @@ func (n Number) Float64() float64 { return row.ToFloat64(n.Kind, n.Bits) }
 // IsNumeric reports whether aggregates include the value: it is neither a
 // string nor a Prometheus staleness marker.
 func IsNumeric(kind row.Kind, bits uint64) bool {
-	return kind != row.KindString && (kind != row.KindFloat64 || bits != stalenessMarkerBits)
+	return kind != row.KindString && !IsStalenessMarker(kind, bits)
+}
+
+// IsStalenessMarker reports whether the value is the NaN with which Prometheus ends the previous value of a series.
+func IsStalenessMarker(kind row.Kind, bits uint64) bool {
+	return bits == stalenessMarkerBits && kind == row.KindFloat64
 }
 
 // compareNumbers is a total order, so that aggregates do not depend on the

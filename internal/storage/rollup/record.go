@@ -14,7 +14,7 @@ const (
 	FieldSum        Fields = 1 << iota
 	FieldM2                // With FieldReadings, which Summary.Merge reads too.
 	FieldReadings          // Min, Max, First and Last.
-	FieldIntegrals         // LongestGap, HeldIntegral and LinearIntegral.
+	FieldIntegrals         // LongestGap, the integrals, the uncovered times and IsTerminator.
 	FieldDirections        // SineSum and CosineSum.
 	AllFields       = FieldSum | FieldM2 | FieldReadings | FieldIntegrals | FieldDirections
 )
@@ -22,14 +22,17 @@ const (
 // Record stands for all numeric readings of one series from FirstTimestamp to LastTimestamp, within one bucket.
 //
 // A record with a Count of 0 is a marker. It replaces the older records of its bucket, and has no readings
-// unless IsStale is set.
+// unless IsStale or IsTerminator is set.
 type Record struct {
 	Summary
-	// LongestGap is the longest interval between two neighboring readings, in nanoseconds.
+	// LongestGap is the longest interval from a reading to the next reading or staleness marker, in nanoseconds.
 	LongestGap int64
 	// The integrals from the first reading to the last, in value-seconds: with each value held until the next
 	// reading, and with linear interpolation.
 	HeldIntegral, LinearIntegral float64
+	// The nanoseconds that each integral omits: those from a staleness marker to the next reading, and the whole
+	// of each interval that contains a staleness marker.
+	HeldUncovered, LinearUncovered int64
 	// SineSum and CosineSum treat the readings as angles in degrees.
 	SineSum, CosineSum float64
 
@@ -38,6 +41,9 @@ type Record struct {
 	IsIntegralScaled bool
 	// IsStale marks a record that a deletion has cut. Only its timestamps are valid.
 	IsStale bool
+	// IsTerminator marks a record that stands for the staleness markers from FirstTimestamp to LastTimestamp, which
+	// end the value of the reading before them. Markers between the readings of one record have no terminator.
+	IsTerminator bool
 	// Depth, in a record of a day, is the finest level that is stored for that day.
 	Depth uint8
 }
@@ -45,6 +51,11 @@ type Record struct {
 // MakeMarker returns the record of a bucket without numeric readings.
 func MakeMarker(timestamp int64, depth uint8) Record {
 	return Record{Summary: Summary{FirstTimestamp: timestamp, LastTimestamp: timestamp}, Depth: depth}
+}
+
+// MakeTerminator returns the record of one staleness marker.
+func MakeTerminator(timestamp int64) Record {
+	return Record{Summary: Summary{FirstTimestamp: timestamp, LastTimestamp: timestamp}, IsTerminator: true}
 }
 
 // Times returns the range from the first reading to the last.
@@ -58,16 +69,21 @@ func ComputeDirection(degrees float64) (sine, cosine float64) {
 	return math.Sincos((degrees - 360*math.Round(degrees/360)) * (math.Pi / 180))
 }
 
-// extend adds the readings of next, which follow those of r.
-func (r *Record) extend(next *Record) {
-	gap := next.FirstTimestamp - r.LastTimestamp
-	held, linear := r.joinIntegrals(next, 1)
+// extend adds the readings of next, which follow those of r. The last value of r lasts until the timestamp end, which
+// is that of a staleness marker if it precedes next.
+func (r *Record) extend(next *Record, end int64) {
+	held, linear := r.joinIntegrals(next, end, 1)
 	if r.IsIntegralScaled || next.IsIntegralScaled || !IsFinite(held+linear) && (r.hasExtremeReadings() || next.hasExtremeReadings()) {
-		held, linear = r.joinIntegrals(next, OverflowScale)
+		held, linear = r.joinIntegrals(next, end, OverflowScale)
 		r.IsIntegralScaled = true
 	}
 	r.HeldIntegral, r.LinearIntegral = held, linear
-	r.LongestGap = max(r.LongestGap, gap, next.LongestGap)
+	r.LongestGap = max(r.LongestGap, end-r.LastTimestamp, next.LongestGap)
+	r.HeldUncovered += next.FirstTimestamp - end + next.HeldUncovered
+	r.LinearUncovered += next.LinearUncovered
+	if end < next.FirstTimestamp {
+		r.LinearUncovered += next.FirstTimestamp - r.LastTimestamp
+	}
 	r.SineSum += next.SineSum
 	r.CosineSum += next.CosineSum
 	r.Merge(&next.Summary)
@@ -76,13 +92,16 @@ func (r *Record) extend(next *Record) {
 }
 
 // joinIntegrals returns the integrals over r, next and the gap between them, for the readings times scale.
-func (r *Record) joinIntegrals(next *Record, scale float64) (held, linear float64) {
-	seconds := float64(next.FirstTimestamp-r.LastTimestamp) / 1e9
+func (r *Record) joinIntegrals(next *Record, end int64, scale float64) (held, linear float64) {
+	seconds := float64(end-r.LastTimestamp) / 1e9
 	before := r.Last.Float64() * scale
 	after := next.First.Float64() * scale
 	held, linear = r.scaleIntegrals(scale)
 	nextHeld, nextLinear := next.scaleIntegrals(scale)
-	return held + (before*seconds + nextHeld), linear + ((before+after)/2*seconds + nextLinear)
+	if end == next.FirstTimestamp {
+		nextLinear += (before + after) / 2 * seconds
+	}
+	return held + (before*seconds + nextHeld), linear + nextLinear
 }
 
 // scaleIntegrals leaves scaled integrals as they are.

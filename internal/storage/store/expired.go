@@ -16,12 +16,12 @@ import (
 // offerExpired passes records, which have no finer form, to scanner.
 func (r *Reader) offerExpired(records []rollup.Record, times row.TimeRange, scanner *Scanner) error {
 	for len(records) > 0 {
-		if records[0].Count == 0 && !records[0].IsStale || !records[0].Times().Overlaps(times) {
+		if !scanner.usesRecord(&records[0]) && !records[0].IsStale || !records[0].Times().Overlaps(times) {
 			records = records[1:]
 			continue
 		}
 		count := 0
-		for count < len(records) && records[count].Count > 0 && segment.Intersect(records[count].Times(), times) == records[count].Times() {
+		for count < len(records) && scanner.usesRecord(&records[count]) && segment.Intersect(records[count].Times(), times) == records[count].Times() {
 			count++
 		}
 		if count > 0 {

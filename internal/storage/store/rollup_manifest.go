@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
@@ -19,17 +20,21 @@ import (
 // The rollup manifest lists the rollup files; docs/formats/rollup.md has the layout. It is a file of its own, so
 // that a flush does not rewrite it, and its loss costs no segment.
 const (
-	rollupManifestName    = "ROLLUPS"
-	rollupManifestMagic   = "SLOGROLM"
-	rollupManifestVersion = 1
+	rollupManifestName  = "ROLLUPS"
+	rollupManifestMagic = "SLOGROLM"
+	// rollupManifestVersion needs topology.Format6. Version 1 lacks rollupSet.outdated.
+	rollupManifestVersion = 2
 )
 
 func (s *Store) locateRollupManifest() string { return filepath.Join(s.directory, rollupManifestName) }
 
-func encodeRollupManifest(rollups *rollupSet) []byte {
-	encoded := binary.LittleEndian.AppendUint32([]byte(rollupManifestMagic), rollupManifestVersion)
+func encodeRollupManifest(rollups *rollupSet, version uint32) []byte {
+	encoded := binary.LittleEndian.AppendUint32([]byte(rollupManifestMagic), version)
 	encoded = rollups.invalid.Append(binary.AppendUvarint(encoded, uint64(rollups.index)))
 	encoded = rollups.undeclared.Append(segment.AppendBytes(encoded, []byte(rollups.directions)))
+	if version > 1 {
+		encoded = rollups.outdated.Append(encoded)
+	}
 	files := rollups.listFiles()
 	encoded = binary.AppendUvarint(encoded, uint64(len(files)))
 	for _, stored := range files {
@@ -53,10 +58,15 @@ func (s *Store) readRollupManifest() (*rollupSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if version != rollupManifestVersion {
-		return nil, fmt.Errorf("%s: %w %d, expected %d", path, segment.ErrUnsupportedVersion, version, rollupManifestVersion)
+	if version < 1 || version > rollupManifestVersion {
+		return nil, fmt.Errorf("%s: %w %d, expected 1 to %d", path, segment.ErrUnsupportedVersion, version, rollupManifestVersion)
 	}
 	rollups := &rollupSet{index: parser.LogIndex(), invalid: parser.TimeSet(), directions: string(parser.Bytes()), undeclared: parser.TimeSet()}
+	if version > 1 {
+		rollups.outdated = parser.TimeSet()
+	} else if rollups.index > 0 { // A day that has only staleness markers may lie outside all files.
+		rollups.outdated = segment.TimeSet{row.AllTime}
+	}
 	for range parser.Count() {
 		number := parser.Uvarint()
 		file := segment.RollupResult{Size: parser.Bounded(maxSegmentFileBytes)}
@@ -77,7 +87,11 @@ func (s *Store) readRollupManifest() (*rollupSet, error) {
 // writeRollupManifest requires manifestState.mutex.
 func (s *Store) writeRollupManifest(rollups *rollupSet) error {
 	path := s.locateRollupManifest()
-	encoded := encodeRollupManifest(rollups)
+	version := uint32(1)
+	if s.shared.options.Format.Allows(topology.Format6) {
+		version = rollupManifestVersion
+	}
+	encoded := encodeRollupManifest(rollups, version)
 	s.shared.rollupBytes.Add(int64(len(encoded)))
 	if err := vfs.WriteFileAtomically(s.fileSystem, path, encoded); err != nil {
 		// A failure before the rename, as on a full disk, must not stop the deletions that free space.

@@ -151,6 +151,9 @@ func (s *Store) planAfterMerges(current *version, nowSeconds int64) rollupTask {
 	if len(rollups.invalid) > 0 {
 		return func(j *rollupJob) error { return j.rebuildRollups(rollups.invalid[0], true) }
 	}
+	if len(rollups.outdated) > 0 {
+		return func(j *rollupJob) error { return j.rebuildRollups(rollups.outdated[0], true) }
+	}
 	if len(rollups.undeclared) > 0 {
 		return func(j *rollupJob) error { return j.rebuildRollups(rollups.undeclared[0], false) }
 	}

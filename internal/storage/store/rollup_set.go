@@ -50,6 +50,8 @@ type rollupSet struct {
 	// directions is the declaration that new records follow. Those of the whole days in undeclared may predate it.
 	directions string
 	undeclared segment.TimeSet
+	// outdated holds the whole days whose derived records may ignore staleness markers, as those of release 0.5.0 and earlier do.
+	outdated segment.TimeSet
 }
 
 func (r *rollupSet) clone() *rollupSet {
@@ -60,7 +62,16 @@ func (r *rollupSet) clone() *rollupSet {
 	cloned.finals = slices.Clone(r.finals)
 	cloned.invalid = slices.Clone(r.invalid)
 	cloned.undeclared = slices.Clone(r.undeclared)
+	cloned.outdated = slices.Clone(r.outdated)
 	return &cloned
+}
+
+// listUnusableDays returns the whole days for which scanner must not get derived records.
+func (r *rollupSet) listUnusableDays(scanner *Scanner) segment.TimeSet {
+	if len(r.outdated) == 0 || !scanner.needsIntegrals() {
+		return r.invalid
+	}
+	return slices.Clone(r.invalid).AddWidened(r.outdated, segment.Day)
 }
 
 func (r *rollupSet) listDerived() []*storedRollup { return slices.Concat(r.derived[:]...) }

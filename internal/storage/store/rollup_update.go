@@ -305,7 +305,7 @@ func (u *rollupUpdater) appendMarkers(level segment.Level, field row.FieldIndex,
 	return err
 }
 
-// rebuildRollups recomputes the leading days of times from the base: all series of invalid days, or else the directions.
+// rebuildRollups recomputes the leading days of times from the base: all series of invalid or outdated days, or else the directions.
 func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
 	finalFloor := j.snapshot.version.finalFloor
 	if times.Min < finalFloor {
@@ -335,6 +335,7 @@ func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
 		next.appendDerived(written)
 		next.undeclared = next.undeclared.Remove(piece)
 		if isInvalid { // Final rollups that arrived meanwhile reflect entries that the snapshot lacks.
+			next.outdated = next.outdated.Remove(piece)
 			next.invalid = next.invalid.Remove(piece).Add(segment.Intersect(segment.From(finalFloor), segment.Before(current.finalFloor)))
 		}
 	})

@@ -63,7 +63,7 @@ func (w *levelWalker) isOffered(level segment.Level) bool { return level.Width()
 func (w *levelWalker) walkSpan(span row.TimeRange) (err error) {
 	omitted := w.scanner.Omitted
 	if !w.isOffered(w.level) {
-		omitted = rollup.AllFields
+		omitted |= rollup.AllFields &^ rollup.FieldIntegrals // Terminators are decoded with the integrals.
 	}
 	r := w.reader
 	w.records, err = r.loadRecords(w.records, r.snapshot.version.rollups.derived[w.level], w.scanner.field, span, omitted)
@@ -108,7 +108,7 @@ func (w *levelWalker) sendNext(records []rollup.Record) (count int, err error) {
 			return 1, w.deferToFinerLevel(bucket, first)
 		}
 	}
-	if err != nil || first.Count == 0 && !first.IsStale || !first.Times().Overlaps(w.remaining) {
+	if err != nil || !w.scanner.usesRecord(first) && !first.IsStale || !first.Times().Overlaps(w.remaining) {
 		return 1, err
 	}
 	count = w.countSendable(records)
@@ -138,7 +138,7 @@ func (w *levelWalker) countSendable(records []rollup.Record) (count int) {
 		limit = min(limit, w.stale[0].Min-1)
 	}
 	const maxCount = 128 // It bounds the work that a refusal wastes.
-	for count < min(len(records), maxCount) && records[count].Count > 0 && records[count].LastTimestamp <= limit {
+	for count < min(len(records), maxCount) && w.scanner.usesRecord(&records[count]) && records[count].LastTimestamp <= limit {
 		count++
 	}
 	return count

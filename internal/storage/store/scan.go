@@ -21,7 +21,7 @@ type Scanner struct {
 	VisitRecords func(field row.FieldIndex, records []rollup.Record) (int, error)
 	// MaxWidth is the widest rollup level, in nanoseconds, that VisitRecords can use.
 	MaxWidth int64
-	// Omitted lists the fields of the records that may be left zero.
+	// Omitted lists the fields of the records that may be left zero. Without rollup.FieldIntegrals in it, VisitRecords also receives terminators.
 	Omitted rollup.Fields
 	// FindNext, unless nil, returns the least timestamp from the given one on that is of use. The scanner must
 	// discard the data that it receives for the timestamps in between, which may have been overwritten.
@@ -74,7 +74,7 @@ func (r *Reader) beginScan(selection catalog.Selection, times row.TimeRange, sca
 
 // sendThroughRollups sends the scanner's field within times, from the derived rollups on the days where they are valid.
 func (r *Reader) sendThroughRollups(times row.TimeRange, scanner *Scanner) error {
-	for _, invalid := range r.snapshot.version.rollups.invalid.SkipTo(times.Min) {
+	for _, invalid := range r.snapshot.version.rollups.listUnusableDays(scanner).SkipTo(times.Min) {
 		if valid := segment.Intersect(times, segment.Before(invalid.Min)); valid.Min <= valid.Max {
 			if err := r.walkLevel(segment.LevelDay, 0, valid, scanner); err != nil {
 				return err
@@ -119,6 +119,13 @@ func (f Floors) CheckAggregate(times row.TimeRange) error {
 // ReportSplitRollup returns the error for a query whose buckets split the rollups below the readings floor.
 func (f Floors) ReportSplitRollup() error {
 	return fmt.Errorf("%w before %s: start, end and step must be multiples of 10 minutes there", ErrSplitsRollup, formatTimestamp(f.Readings))
+}
+
+func (s *Scanner) needsIntegrals() bool { return s.Omitted&rollup.FieldIntegrals == 0 }
+
+// usesRecord reports whether record stands for readings or staleness markers that VisitRecords must receive.
+func (s *Scanner) usesRecord(record *rollup.Record) bool {
+	return record.Count > 0 || record.IsTerminator && s.needsIntegrals()
 }
 
 func (s *Scanner) addReadings(timestamps []int64, values *codec.Column, start, end int) error {
