@@ -148,6 +148,86 @@ async function checkCutSearch() {
   await page.getByText("More than 12 match").waitFor({ state: "detached" });
 }
 
+const readLegendTexts = async () => (await page.locator(".u-value:visible").allInnerTexts());
+
+async function checkKeyboardAndSlowerSeries() {
+  await showChart("rate", base, base + 400_000);
+  await page.locator("#chart").focus();
+  await page.keyboard.press("Home");
+  await page.keyboard.press("ArrowRight");
+  await waitForText(" at ");
+  const [time, fast, slow] = await readLegendTexts();
+  assert.match(time, /0:01\.000$|5:01\.000$/);
+  assert.equal(fast, "1 (1 to 1)");
+  assert.equal(slow, `0 (0 to 0) at ${time.replace(/1\.000$/, "0.000")}`);
+  for (let count = 0; count < 4; count++) await page.keyboard.press("ArrowRight");
+  await page.getByText("5 (5 to 5)", { exact: true }).waitFor();
+  await page.keyboard.press("PageUp");
+  await page.waitForURL((link) => new URLSearchParams(link.hash.slice(1)).get("start") === formatTime(base - 200_000));
+}
+
+async function checkPhoneShowsAllDigits() {
+  for (const width of [360, 390]) {
+    await page.setViewportSize({ width, height: 800 });
+    for (const state of [{ view: "group", group: "e", sensor: "energy_counter" }, { view: "chart", match: "long_sensor_".repeat(5), range: "6h" }]) {
+      await showState(state);
+      const overflowing = await page.locator("html, .card").evaluateAll((cards) =>
+        cards.filter((card) => card.scrollWidth > card.clientWidth).map((card) => card.innerText.slice(0, 60)));
+      assert.deepEqual(overflowing, []);
+    }
+  }
+  await page.setViewportSize({ width: 1280, height: 860 });
+}
+
+async function checkFixedRangeEndsWithTheChart() {
+  await showChart('rate{turbine="slow"}', base, base + 400_000);
+  await page.getByRole("link", { name: "turbine slow" }).click();
+  await page.getByRole("heading", { name: "turbine slow" }).waitFor();
+  assert.doesNotMatch(page.url(), /start=|end=/);
+  await page.getByRole("link", { name: "Overview" }).click(); // It is now grouped by turbine.
+  await page.getByLabel("Find a farm or turbine").fill("f");
+  await page.getByRole("link", { name: "farm f", exact: true }).waitFor();
+}
+
+async function checkTypingInAClosedList() {
+  await showState({ view: "group", group: "e", sensor: "rate" });
+  await getPicker("Sensor").focus();
+  await page.keyboard.type("wtg_amb", { delay: 100 });
+  await page.waitForURL(/sensor=wtg_ambient_temp/);
+}
+
+async function checkCircularMeanOnlyOfDirections() {
+  const answer = page.waitForResponse(/circular_mean/);
+  await showChart('{turbine="fast"}', base - 900_000, base + 900_000);
+  const { series } = await (await answer).json();
+  assert.deepEqual(series.map(({ labels, circular_mean }) => [labels.__name__, circular_mean]), [["wind_direction", [5]]]);
+  assert.equal(await page.locator(".u-label:visible").count(), 1 + 6);
+}
+
+async function checkFailuresGiveAReason() {
+  for (const [hash, reason] of [["view=group&group=nowhere&sensor=power", 'has farm "nowhere"'], ["view=latest&match=power{", "parse error"]]) {
+    await page.goto(`${url}/#${hash}`);
+    await page.getByRole("alert").getByText(reason).waitFor();
+    assert.doesNotMatch(await page.locator("main").innerText(), /Loading|0 of 0/);
+  }
+}
+
+async function checkComparison() {
+  await showChart('rate{farm="e",turbine="fast"}', base, base + 400_000);
+  await page.getByLabel("Compare with turbine").fill("slow");
+  await page.keyboard.press("Enter");
+  await page.locator(".u-label", { hasText: "rate f slow" }).waitFor();
+  assert.deepEqual(await page.locator(".u-label:visible").allInnerTexts(), ["Time", "rate e fast", "rate f slow"]);
+}
+
+async function checkFallBesideAStoppedTurbine() {
+  await page.clock.setFixedTime(base);
+  await showState({ view: "group", group: "d", sensor: "output", silent: "1m" });
+  assert.deepEqual([...new Set(await readMeans())], [2000, 0]);
+  await page.locator(".plot").press("End");
+  await waitForText("0 (0 to 0) so far");
+}
+
 async function checkIncompleteBuckets() {
   await page.clock.setFixedTime(base - 500);
   await showState({ view: "overview", sensor: "load" });
@@ -165,7 +245,9 @@ async function checkIncompleteBuckets() {
 
 for (const check of [
   checkWrongToken, checkDirectionNames, checkAnglesEndWithTheirSensor, checkReportingCounts, checkSilentCountNamesItsSensor, checkLargeIntegers, checkCloseValues,
-  checkSeriesWithoutMeasurement, checkShowLoadsAgain, checkDeletedRangeIsAGap, checkChartBelowTheReadingsFloor, checkPhoneShowsValueAndAge, checkCutSearch, checkIncompleteBuckets,
+  checkSeriesWithoutMeasurement, checkShowLoadsAgain, checkDeletedRangeIsAGap, checkChartBelowTheReadingsFloor, checkPhoneShowsValueAndAge, checkCutSearch,
+  checkKeyboardAndSlowerSeries, checkPhoneShowsAllDigits, checkFixedRangeEndsWithTheChart, checkTypingInAClosedList, checkCircularMeanOnlyOfDirections,
+  checkFailuresGiveAReason, checkComparison, checkFallBesideAStoppedTurbine, checkIncompleteBuckets,
 ]) {
   await check().catch((error) => problems.push(`${check.name}: ${error.message}`));
 }

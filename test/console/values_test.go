@@ -46,6 +46,21 @@ func buildValueLines(base int64) string {
 		}
 		addLine(tags, "state=5", base)
 	}
+	// One of 12 turbines stops 20 seconds before base, and the others then fall to 0.
+	for turbine := range 12 {
+		for second := base - 300; second < base && (turbine > 0 || second < base-20); second++ {
+			addLine(fmt.Sprint("farm=d,turbine=d", turbine), map[bool]string{true: "output=2000", false: "output=0"}[second < base-15], second)
+		}
+	}
+	for second := base; second < base+400; second++ {
+		addLine("farm=e,turbine=fast", "rate=1", second)
+		if second%5 == 0 {
+			addLine("farm=f,turbine=slow", fmt.Sprint("rate=", second-base), second)
+		}
+	}
+	addLine("farm=e,turbine=fast", "wtg_ambient_temp=1,wtg_active_power=2,wind_direction=350,tower=3,energy_counter=5535205103i", base)
+	addLine("farm=e,turbine=fast", "wind_direction=20", base+1)
+	addLine("farm=e,turbine="+strings.Repeat("long_name_", 6), strings.Repeat("long_sensor_", 5)+"=1", base)
 	addLine("farm=a,turbine=a1", "archived=7", base-200*86400)
 	return lines.String()
 }

@@ -56,6 +56,16 @@ export function quoteName(name) {
   return /^[a-zA-Z_]\w*$/.test(name) ? name : JSON.stringify(name);
 }
 
+/** @param {string} text */
+export function escapeRegExp(text) {
+  return text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+}
+
+/** Returns the matcher for a label that has one of values. @param {string} name @param {string[]} values */
+export function formatAlternatives(name, values) {
+  return `${quoteName(name)}=~${JSON.stringify(values.map(escapeRegExp).join("|"))}`;
+}
+
 /** The name stays inside the braces, where it cannot be taken for a keyword. @param {Labels} labels @param {...string} matchers Further ones. */
 export function formatSelector(labels, ...matchers) {
   return `{${[...Object.entries(labels).map(([name, value]) => `${quoteName(name)}=${JSON.stringify(value)}`), ...matchers].join(", ")}}`;

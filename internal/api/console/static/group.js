@@ -4,7 +4,7 @@ import { createAgeBadge, createAgeCell, readSilentAge } from "./age.js";
 import { fetchJSON } from "./api.js";
 import { compareTexts, formatNumber, formatSelector } from "./format.js";
 import { createValueCell, showReadings } from "./latest.js";
-import { createCard, createElement, createFigures, createLink, createNote, readState, updateChildren } from "./page.js";
+import { LOADING_TEXT, createCard, createElement, createFigures, createLink, createNote, readState, updateChildren } from "./page.js";
 import { chooseSensor } from "./pickers.js";
 import { RecentPlot } from "./plot.js";
 import { fetchLatest, summarizeReadings } from "./readings.js";
@@ -53,19 +53,21 @@ export function createGroupView() {
   const plot = new RecentPlot();
   const turbines = new Table();
   const silentSensors = new Table();
-  const silentNote = createNote("Loading…");
+  const buildUnknownGroupError = () => new Error(`No series with readings has ${by} "${group}". Find it in the overview.`);
+  const silentNote = createNote(LOADING_TEXT);
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     if (!sensor) {
       const [cluster, { labels, pickers }] = await Promise.all([fetchJSON("cluster", {}, signal), chooseSensor({ [by]: group }, signal)]);
-      if (!labels.__name__) throw new Error(`No series has ${by} "${group}". Find it in the overview.`);
+      if (!labels.__name__) throw buildUnknownGroupError();
       turbineLabel = cluster.shard_key === by ? "turbine" : cluster.shard_key;
       sensor = labels;
       toolbar.replaceChildren(...pickers);
     }
     const match = formatSelector({ [by]: group, _bucket: bucket }, '__name__!=""');
     const [readings] = await Promise.all([fetchLatest(match, signal), plot.refresh(sensor, signal)]);
+    if (readings.length === 0) throw buildUnknownGroupError();
     const silent = readings.filter(({ isSilent }) => isSilent);
     updateChildren(figures, ...createFigures(summarizeSensor(selectSensor(readings, sensor))));
     turbines.show([turbineLabel, sensor.__name__, "Age", "Sensors", "Silent"], buildTurbineRows(readings, sensor, turbineLabel));

@@ -2,7 +2,7 @@
 
 import { createAgeCell } from "./age.js";
 import { formatSelector, sortSeries, splitLabels } from "./format.js";
-import { createElement, createLink, createNote, readState, updateChildren } from "./page.js";
+import { LOADING_TEXT, createElement, createLink, createNote, readState, updateChildren } from "./page.js";
 import { createSilentAgePicker } from "./pickers.js";
 import { fetchLatest } from "./readings.js";
 import { createSelectorForm, explainEmptyAnswer, formatSharedLabels } from "./selector.js";
@@ -33,7 +33,7 @@ export function showReadings(table, readings, allReadings = readings) {
 export function createLatestView() {
   const { match } = readState();
   const heading = createElement("h2");
-  const note = createNote(match ? "Loading…" : 'Enter a selector, such as {turbine="t00412"}, or find a turbine in the overview.');
+  const note = createNote(match ? LOADING_TEXT : 'Enter a selector, such as {turbine="t00412"}, or find a turbine in the overview.');
   const table = new Table();
 
   /** @param {AbortSignal} signal */

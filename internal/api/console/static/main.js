@@ -7,7 +7,7 @@ import { createClusterView } from "./cluster.js";
 import { createGroupView } from "./group.js";
 import { createLatestView } from "./latest.js";
 import { createOverviewView } from "./overview.js";
-import { createLink, readState, updateChildren } from "./page.js";
+import { LOADING_TEXT, createLink, readState, updateChildren } from "./page.js";
 import { SELECTOR_HELP } from "./selector.js";
 
 const VIEWS = [
@@ -62,6 +62,7 @@ async function refreshRepeatedly(view, signal) {
     } catch (error) {
       if (signal.aborted) return;
       showError(viewBanner, formatError(error));
+      for (const note of main.querySelectorAll("p")) if (note.textContent === LOADING_TEXT) note.replaceChildren();
     }
     // The first refresh creates the pickers.
     if (focusedId && document.activeElement === document.body) document.getElementById(focusedId)?.focus();

@@ -4,7 +4,7 @@ import { createAgeBadge, readSilentAge } from "./age.js";
 import { fetchJSON } from "./api.js";
 import { summarizeCluster } from "./cluster.js";
 import { compareTexts, formatNumber, formatSelector } from "./format.js";
-import { buildLink, createBadge, createCard, createElement, createFigures, createNote, readState, updateChildren } from "./page.js";
+import { LOADING_TEXT, buildLink, createBadge, createCard, createElement, createFigures, createNote, readState, updateChildren } from "./page.js";
 import { chooseOption, chooseSensor, createPicker } from "./pickers.js";
 import { RecentPlot } from "./plot.js";
 import { fetchLatest, summarizeReadings } from "./readings.js";
@@ -33,7 +33,7 @@ export function createOverviewView() {
   const toolbar = createElement("div", { className: "toolbar" });
   const figures = createElement("div", { className: "figures" });
   const tiles = createElement("div", { className: "tiles" });
-  const note = createNote("Loading…");
+  const note = createNote(LOADING_TEXT);
   const plot = new RecentPlot();
 
   /** @param {import("./cluster.js").Cluster} cluster @param {AbortSignal} signal */
@@ -43,8 +43,9 @@ export function createOverviewView() {
     /** @type {string[]} */
     const names = (await fetchJSON("labels", { "match[]": formatSelector(labels) }, signal)).data;
     sensor = labels;
-    label = readState().by ?? (chooseOption(names, cluster.locality_key || "farm", "job", "_measurement") || "__name__");
-    toolbar.replaceChildren(...pickers, createPicker("Group by", "by", names, label), createSearch(label, cluster.shard_key));
+    const defaultLabel = chooseOption(names, cluster.locality_key || "farm", "job", "_measurement") || "__name__";
+    label = readState().by ?? defaultLabel;
+    toolbar.replaceChildren(...pickers, createPicker("Group by", "by", names, label), createSearch([defaultLabel, label], cluster.shard_key));
   }
 
   /** @param {AbortSignal} signal */

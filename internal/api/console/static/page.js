@@ -5,6 +5,9 @@
  * @typedef {{element: HTMLElement, refresh: (signal: AbortSignal) => Promise<number>}} View
  */
 
+/** The text of a note until the first refresh of its view ends. */
+export const LOADING_TEXT = "Loading…";
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -50,12 +53,14 @@ function identifySensor({ view, match, sensor, bucket, measurement, group }) {
 }
 
 /**
- * Returns a link to the current state with changes. An empty value removes its key. The choice of angles ends with its sensor.
+ * Returns a link to the current state with changes. An empty value removes its key. The choice of angles ends with its sensor,
+ * and a fixed range with its view.
  * @param {Record<string, string>} changes
  */
 export function buildLink(changes) {
   const state = readState();
   if (identifySensor(state) !== identifySensor({ ...state, ...changes })) delete state.angles;
+  if (changes.view && changes.view !== state.view) state.start = state.end = undefined;
   const entries = Object.entries({ ...state, ...changes }).filter(([, value]) => value);
   return `#${new URLSearchParams(/** @type {string[][]} */ (entries))}`;
 }

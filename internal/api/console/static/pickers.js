@@ -8,12 +8,28 @@ import { changeState, createElement, readState } from "./page.js";
 /** @import {Labels} from "./api.js" */
 
 const MAX_OPTIONS = 5000;
+/** A browser joins the keys that follow each other within this time into one prefix of an option. */
+const TYPEAHEAD_MILLISECONDS = 1000;
 /** Stands for the series without a measurement, such as those of remote write. The URL cannot hold an empty value. */
 const NO_MEASUREMENT = "(none)";
 
 /** @param {string} title @param {string} key In the URL. @param {string[]} options @param {string} selected */
 export function createPicker(title, key, options, selected, emptyText = "") {
-  const select = createElement("select", { id: `picker-${key}`, ariaLabel: title, onchange: () => changeState({ [key]: select.value }) },
+  /** @type {number | undefined} Set while the user types. A change replaces the list, which would lose the typed prefix. */
+  let typeaheadTimer;
+  const applyChoice = () => {
+    clearTimeout(typeaheadTimer);
+    typeaheadTimer = undefined;
+    if (select.isConnected && select.value !== selected) changeState({ [key]: select.value });
+  };
+  /** @param {KeyboardEvent} event */
+  const onkeydown = (event) => {
+    if (event.key === "Enter" || event.key === "Tab") applyChoice();
+    if (event.key.length > 1) return;
+    clearTimeout(typeaheadTimer);
+    typeaheadTimer = setTimeout(applyChoice, TYPEAHEAD_MILLISECONDS);
+  };
+  const select = createElement("select", { id: `picker-${key}`, ariaLabel: title, onkeydown, onchange: () => typeaheadTimer ?? applyChoice() },
     ...[...new Set([...options, selected])].map((value) => createElement("option", { value, selected: value === selected }, value || emptyText)));
   return createElement("label", {}, title, select);
 }

@@ -3,11 +3,11 @@
 import { readSilentAge } from "./age.js";
 import { RequestError, fetchJSON } from "./api.js";
 import { isDirection, isGroupDirection, refreshDeclaration } from "./directions.js";
-import { formatPrecisely, formatSelector, parseDuration, splitLabels } from "./format.js";
+import { formatAlternatives, formatPrecisely, formatSelector, parseDuration, splitLabels } from "./format.js";
 import { changeState, createCard, createElement, createNote, readState } from "./page.js";
 
 /** @import {Labels} from "./api.js" */
-/** @typedef {{labels: Labels, timestamps: number[], count: number[], mean: unknown[], min: unknown[], max: unknown[], circular_mean: unknown[], isDirection?: boolean}} Buckets */
+/** @typedef {{labels: Labels, timestamps: number[], count: number[], mean: unknown[], min: unknown[], max: unknown[], circular_mean: unknown[], isDirection?: boolean, incompleteStart?: number}} Buckets */
 /** @typedef {{start: number, end: number}} TimeRange In Unix milliseconds. */
 /** @typedef {{series: Buckets[], step: string, range: TimeRange}} BucketAnswer Its range is the one to draw. */
 
@@ -23,7 +23,11 @@ const ROLLUP_STEP = "10m";
 const HOVER_PIXELS = 12;
 const RECENT_PERIOD = "5m";
 
-export const INCOMPLETE_NOTE = "The newest points appear once they have the usual number of readings.";
+/** The newest readings of different senders arrive within this time of each other, unless one of them has a problem. */
+const MAX_ARRIVAL_DELAY_MILLISECONDS = 5000;
+const TIME_TEMPLATE = "{YYYY}-{MM}-{DD} {HH}:{mm}:{ss}.{fff}";
+
+export const INCOMPLETE_NOTE = "New points with fewer readings than usual are shaded.";
 
 /** Series are combined only if these labels are equal. */
 export const SENSOR_LABELS = "__name__,_bucket,_measurement";
@@ -50,7 +54,7 @@ export async function fetchBuckets(parameters, range, signal) {
     range = alignRange(range, step);
     return fetchStep(parameters, range, step, signal);
   });
-  return { series: parameters.group_by ? series.map(dropIncompleteBuckets) : series, step, range };
+  return { series: parameters.group_by ? series.map(markIncompleteBuckets) : series, step, range };
 }
 
 /** @param {number[]} numbers @param {number} fraction */
@@ -59,33 +63,46 @@ function findQuantile(numbers, fraction) {
 }
 
 /**
- * Removes the newest buckets of combined series while they have fewer readings than usual, since their
- * mean is that of the senders which happen to be first. A sender that is silent is no longer awaited.
+ * Marks the newest buckets of combined series while they have fewer readings than usual, since their mean is that of the senders
+ * which happen to be first. A sender that is silent is no longer awaited. It removes only those within the usual delay of a sender.
  * @param {Buckets} series @returns {Buckets}
  */
-function dropIncompleteBuckets(series) {
-  const awaitedStart = Date.now() - parseDuration(readSilentAge());
+function markIncompleteBuckets(series) {
   const usualCount = findQuantile(series.count, 0.5);
-  const lastIndex = series.timestamps.findLastIndex((timestamp, index) => timestamp <= awaitedStart || series.count[index] >= usualCount);
-  return { ...series, timestamps: series.timestamps.slice(0, lastIndex + 1) };
+  /** @param {number} maxDelay */
+  const countSettled = (maxDelay) =>
+    1 + series.timestamps.findLastIndex((timestamp, index) => timestamp <= Date.now() - maxDelay || series.count[index] >= usualCount);
+  const timestamps = series.timestamps.slice(0, countSettled(MAX_ARRIVAL_DELAY_MILLISECONDS));
+  return { ...series, timestamps, incompleteStart: timestamps[countSettled(parseDuration(readSilentAge()))] };
 }
 
 /** @param {Record<string, string>} parameters @param {TimeRange} range @param {string} step @param {AbortSignal} signal @returns {Promise<Buckets[]>} */
 async function fetchStep(parameters, range, step, signal) {
   const [start, end] = Object.values(alignRange(range, step)).map((time) => new Date(time).toISOString());
-  /** @param {string} functions @returns {Promise<Buckets[]>} */
-  const fetchFunctions = async (functions) => (await fetchJSON("aggregate", { ...parameters, start, end, step, functions, precision: "ms" }, signal)).series;
-  const series = await fetchFunctions("count,mean,min,max");
+  /** @param {string} functions @param {string} match @returns {Promise<Buckets[]>} */
+  const fetchFunctions = async (functions, match) =>
+    (await fetchJSON("aggregate", { ...parameters, "match[]": match, start, end, step, functions, precision: "ms" }, signal)).series;
+  const match = parameters["match[]"];
+  const series = await fetchFunctions("count,mean,min,max", match);
   await refreshDeclaration(signal);
-  const directions = new Set();
+  /** @type {Map<string, string>} The names of the directions, by their selectors. */
+  const directions = new Map();
   for (const { labels } of series) {
     const groupBy = parameters.group_by;
-    const holdsAngles = groupBy ? await isGroupDirection(labels, groupBy, parameters["match[]"], signal) : isDirection(labels);
-    if (holdsAngles) directions.add(formatSelector(labels));
+    const holdsAngles = groupBy ? await isGroupDirection(labels, groupBy, match, signal) : isDirection(labels);
+    if (holdsAngles) directions.set(formatSelector(labels), labels.__name__);
   }
   if (directions.size === 0) return series;
-  return (await fetchFunctions("count,mean,min,max,circular_mean")).map((item) =>
-    directions.has(formatSelector(item.labels)) ? { ...item, isDirection: true, mean: item.circular_mean, min: [], max: [] } : item);
+  // Other sensors lack rollups for circular_mean, so it would read all their readings. A selector that matches several names starts with a brace.
+  const names = new Set(directions.values());
+  const hasOtherNames = series.some(({ labels }) => !names.has(labels.__name__));
+  const directionMatch = hasOtherNames ? match.replace("{", () => `{${formatAlternatives("__name__", [...names])}, `) : match;
+  const angles = await fetchFunctions("count,circular_mean", directionMatch);
+  return [
+    ...series.filter(({ labels }) => !directions.has(formatSelector(labels))),
+    ...angles.filter(({ labels }) => directions.has(formatSelector(labels)))
+      .map((item) => ({ ...item, isDirection: true, mean: item.circular_mean, min: [], max: [] })),
+  ];
 }
 
 /** Returns the columns of a series, with nulls that break the line where buckets are further apart than usual. @param {Buckets} series */
@@ -108,7 +125,10 @@ function buildTitles(series) {
 }
 
 export class Plot {
-  element = createElement("div", { className: "plot" });
+  element = createElement("div", {
+    className: "plot", tabIndex: 0, role: "group", ariaLabel: "Chart. The arrow keys, Home and End select a point.",
+    onkeydown: (event) => this.#moveCursor(event),
+  });
   /** @type {uPlot | undefined} */
   #plot;
   #titles = "";
@@ -116,6 +136,8 @@ export class Plot {
   #range = { start: 0, end: 1 };
   /** The start of the bucket that was unfinished when it was fetched. */
   #unfinishedStart = Infinity;
+  /** @type {number[]} For each series, the start of the newest buckets that have fewer readings than usual. */
+  #incompleteStarts = [];
   #height;
   #onZoom;
 
@@ -134,6 +156,7 @@ export class Plot {
   /** @param {BucketAnswer} answer With at most MAX_LINES series. */
   show({ series, step, range }) {
     this.#unfinishedStart = alignRange({ start: Date.now(), end: Date.now() }, step).start;
+    this.#incompleteStarts = series.map(({ incompleteStart }) => incompleteStart ?? Infinity);
     const titles = buildTitles(series);
     const data = series.length > 0 ? uPlot.join(series.map(buildColumns)) : /** @type {uPlot.AlignedData} */ ([[]]);
     this.#range = range;
@@ -144,6 +167,36 @@ export class Plot {
     enableTouchSelection(this.#plot);
   }
 
+  /** Moves the cursor, and with it the legend, to a neighboring or an outermost point. @param {KeyboardEvent} event */
+  #moveCursor(event) {
+    const plot = this.#plot;
+    if (!plot || event.shiftKey || event.ctrlKey || event.metaKey || event.altKey) return;
+    const [timestamps, ...columns] = plot.data;
+    const indexes = Array.from(timestamps, (_, index) => index).filter((index) =>
+      timestamps[index] >= this.#range.start && timestamps[index] <= this.#range.end && columns.some((column) => column[index] != null));
+    const current = plot.cursor.idx;
+    const target = {
+      Home: indexes[0], End: indexes.at(-1),
+      ArrowLeft: indexes.findLast((index) => index < (current ?? Infinity)), ArrowRight: indexes.find((index) => index > (current ?? -1)),
+    }[event.key];
+    if (target === undefined) return;
+    event.preventDefault();
+    plot.root.querySelector(".u-legend")?.setAttribute("aria-live", "polite");
+    plot.setCursor({ left: plot.valToPos(timestamps[target], "x"), top: 0 });
+  }
+
+  /** @param {uPlot} plot */
+  #shadeIncompleteBuckets(plot) {
+    const start = Math.min(...this.#incompleteStarts);
+    if (start === Infinity) return;
+    const { left, top, width, height } = plot.bbox;
+    const edge = Math.max(left, plot.valToPos(start, "x", true));
+    plot.ctx.save();
+    plot.ctx.fillStyle = "#80808026";
+    plot.ctx.fillRect(edge, top, left + width - edge, height);
+    plot.ctx.restore();
+  }
+
   /** @param {string[]} titles @returns {uPlot.Options} */
   #buildOptions(titles) {
     const lines = { stroke: "#8080802a", width: 1 };
@@ -152,7 +205,11 @@ export class Plot {
     /** @param {uPlot} plot @param {number | null} mean @param {number} column @param {number | null} index */
     const formatValue = (plot, mean, column, index) => {
       const text = formatLegendValue(plot, mean, column, index);
-      return text && plot.data[0][Number(index)] === this.#unfinishedStart ? `${text} so far` : text;
+      if (!text) return text;
+      const timestamp = plot.data[0][Number(index)];
+      const isIncomplete = timestamp === this.#unfinishedStart || timestamp >= this.#incompleteStarts[(column - 1) / 3];
+      // A series without a bucket at the cursor's time shows its nearest one.
+      return `${text}${isIncomplete ? " so far" : ""}${index === plot.cursor.idx ? "" : ` at ${uPlot.fmtDate(TIME_TEMPLATE)(new Date(timestamp))}`}`;
     };
     /** @param {uPlot} _ @param {number[]} ticks */
     const formatTicks = (_, ticks) => ticks.map((tick) => tick.toLocaleString("en", { maximumSignificantDigits: 15, notation: Math.abs(tick) < 1e15 ? "standard" : "scientific" }));
@@ -164,12 +221,13 @@ export class Plot {
       scales: { x: { range: () => [this.#range.start, this.#range.end] } },
       axes: [{ ...axis, space: 90 }, { ...axis, values: formatTicks, size: (_, texts) => 24 + 7 * Math.max(3, ...(texts ?? []).map((text) => text.length)) }],
       // Each series has three columns: mean, maximum and minimum.
-      series: [{ value: "{YYYY}-{MM}-{DD} {HH}:{mm}:{ss}.{fff}" }, ...titles.flatMap((label, index) => [
+      series: [{ value: TIME_TEMPLATE }, ...titles.flatMap((label, index) => [
         { label, stroke: COLORS[index], width: 1.6, value: formatValue, points: { filter: listLonePoints } }, edge, edge,
       ])],
       bands: titles.map((_, index) => ({ series: [3 * index + 2, 3 * index + 3], fill: `${COLORS[index]}2a` })),
       cursor: { y: false, drag: { setScale: false }, hover: { prox: HOVER_PIXELS } },
       hooks: {
+        drawAxes: [(plot) => this.#shadeIncompleteBuckets(plot)],
         setSelect: [(plot) => {
           const { left, width } = plot.select;
           if (width > 4) this.#onZoom({ start: plot.posToVal(left, "x"), end: plot.posToVal(left + width, "x") });

@@ -1,6 +1,6 @@
 // Finds farms and turbines by a part of their name.
 
-import { formatSelector, quoteName } from "./format.js";
+import { escapeRegExp, formatSelector, quoteName } from "./format.js";
 import { createElement, createLink, createNote, readState } from "./page.js";
 import { fetchLabelValues } from "./pickers.js";
 
@@ -12,9 +12,11 @@ export function buildTurbineState(label, value) {
   return { view: "latest", match: formatSelector({ [label]: value, _bucket: readState().bucket ?? "" }) };
 }
 
-/** @param {string} groupLabel @param {string} turbineLabel */
-export function createSearch(groupLabel, turbineLabel) {
-  const title = `Find a ${groupLabel} or ${turbineLabel}`;
+/** @param {string[]} groupLabels @param {string} turbineLabel */
+export function createSearch(groupLabels, turbineLabel) {
+  const labels = [...new Set([...groupLabels.filter((label) => label !== turbineLabel), turbineLabel])];
+  const subject = labels.join(" or ");
+  const title = `Find a ${subject}`;
   const input = createElement("input", { type: "search", placeholder: title, ariaLabel: title, oninput: showResults });
   const results = createElement("div", { className: "results", role: "status" });
   let controller = new AbortController();
@@ -26,16 +28,16 @@ export function createSearch(groupLabel, turbineLabel) {
     const text = input.value.trim();
     if (!text) return results.replaceChildren();
     await new Promise((resolve) => setTimeout(resolve, TYPING_DELAY_MILLISECONDS));
-    const pattern = JSON.stringify(`(?i).*${text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")}.*`);
+    const pattern = JSON.stringify(`(?i).*${escapeRegExp(text)}.*`);
     try {
-      const [groups, turbines] = await Promise.all([groupLabel, turbineLabel].map((label) =>
+      const matches = await Promise.all(labels.map((label) =>
         fetchLabelValues(label, formatSelector({ _bucket: readState().bucket ?? "" }, `${quoteName(label)}=~${pattern}`), signal, MAX_RESULTS + 1)));
       const links = [
-        ...groups.slice(0, MAX_RESULTS).map((group) => createLink(`${groupLabel} ${group}`, { view: "group", by: groupLabel, group })),
-        ...turbines.slice(0, MAX_RESULTS).map((turbine) => createLink(`${turbineLabel} ${turbine}`, buildTurbineState(turbineLabel, turbine))),
-        ...Math.max(groups.length, turbines.length) > MAX_RESULTS ? [createNote(`More than ${MAX_RESULTS} match. Type more of the name.`)] : [],
+        ...labels.flatMap((label, index) => matches[index].slice(0, MAX_RESULTS).map((value) =>
+          createLink(`${label} ${value}`, label === turbineLabel ? buildTurbineState(label, value) : { view: "group", by: label, group: value }))),
+        ...matches.some(({ length }) => length > MAX_RESULTS) ? [createNote(`More than ${MAX_RESULTS} match. Type more of the name.`)] : [],
       ];
-      results.replaceChildren(...links.length > 0 ? links : [createNote(`No ${groupLabel} or ${turbineLabel} contains "${text}".`)]);
+      results.replaceChildren(...links.length > 0 ? links : [createNote(`No ${subject} contains "${text}".`)]);
     } catch (error) {
       if (!signal.aborted) results.replaceChildren(createNote(`The search failed: ${/** @type {Error} */ (error).message}`));
     }
