@@ -32,7 +32,7 @@ func TestClientCommandsWithTokenAndCAFile(t *testing.T) {
 	}
 	const benchArguments = "bench --turbines 10 --warm-up 1s --duration 1s --dashboards 2 --quiet"
 	for _, test := range []struct{ role, arguments, expectedOutput string }{
-		{"write", "import --state-directory " + directory + " " + inputPath, ""},
+		{"write", "import --on-conflict overwrite --state-directory " + directory + " " + inputPath, ""},
 		{"read", `query power{_measurement="site"}`, "1523.4"},
 		{"read", `export power{_measurement="site"}`, "1523.4"},
 		{"read", "status", "n3"},
