@@ -50,8 +50,6 @@ type delivery struct {
 	unsplitRows []pendingRow
 	parts       []*part // Ascending by destination.
 	refused     []RefusedRow
-	// unroutedRows identifies the rows of the batch for which the directory had no room.
-	unroutedRows row.Fingerprints
 }
 
 // deliveryPlan is the state of a delivery that beginSession keeps.
@@ -155,9 +153,6 @@ func deliverRows(plan *deliveryPlan) (refused []RefusedRow, err error) {
 		case errors.Is(err, errClusterChanged), c.isPermanent(err) && !d.isUncertain.Load():
 			return nil, err
 		case err != nil:
-			if len(d.unroutedRows) > 0 {
-				d.session = nil // The next attempt starts anew, since the directory may have room by then.
-			}
 			c.reportAttempt(err)
 			c.cluster.refreshLeaders(leaderRefreshAfterFailure)
 			fallthrough
@@ -240,7 +235,7 @@ const maxResultsBytes = 256 << 20
 
 // sendParts sends parts, which ascend by destination, to one node and updates them.
 func (d *delivery) sendParts(target *node, parts []*part) {
-	request := binarywrite.Request{UnroutedRows: d.unroutedRows}
+	var request binarywrite.Request
 	for _, p := range parts {
 		request.Parts = append(request.Parts, p.sent)
 	}
@@ -253,11 +248,9 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 	refusal, isRefused := errors.AsType[*StatusError](err)
 	isUndecodable := isRefused && refusal.StatusCode == http.StatusBadRequest && strings.Contains(refusal.Message, "binary write message")
 	switch {
-	case isUndecodable && request.HasNameChecksums: // No node of this cluster is older than 0.5.0.
+	case isUndecodable: // No node of the session's cluster is older than 0.5.0.
 		d.client.cluster.noteOtherCluster(target)
 		err, isRefused = fmt.Errorf("%w: %s", errForeignAnswer, refusal.Error()), false
-	case isUndecodable && len(d.unroutedRows) > 0: // A node before 0.4.0 cannot decode UnroutedRows.
-		err, isRefused = sharding.ErrDirectoryFull, false
 	case isRefused && refusal.StatusCode == http.StatusRequestEntityTooLarge && len(parts) > 1:
 		d.sendParts(target, parts[:len(parts)/2])
 		d.sendParts(target, parts[len(parts)/2:])
@@ -282,7 +275,7 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 // postParts completes request and sends it. It adds the connections that may have carried it to connectionCount.
 func (d *delivery) postParts(target *node, request *binarywrite.Request, connectionCount *atomic.Int32) (results []binarywrite.Result, err error) {
 	request.ClusterHash, request.Fingerprint, request.MaxTimestamp = d.session.hash, d.fingerprint, d.maxTimestamp
-	request.HasNameChecksums = d.session.sendsNameChecksums()
+	request.HasNameChecksums = true
 	sizeBytes := 64
 	for _, sent := range request.Parts {
 		sizeBytes += 24 + len(sent.Rows)
@@ -315,9 +308,6 @@ func (d *delivery) post(target *node, request call, decode func(encoded []byte) 
 
 func (p *part) applyResult(result *binarywrite.Result, current *session) {
 	ids := &current.shards[p.Shard]
-	if result.Reason == binarywrite.ReasonNameChecksums {
-		current.isUpgraded.Store(true)
-	}
 	switch result.Outcome {
 	case binarywrite.Committed:
 		p.isFinished = true

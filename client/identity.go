@@ -87,7 +87,6 @@ func (c *cluster) updateSession() (any, error) {
 	}
 	current := c.session.Load()
 	if current != nil && current.hash == selected.Hash() {
-		current.isUpgraded.CompareAndSwap(false, selected.HasNameChecksums)
 		return nil, nil
 	}
 	c.view.Store(&leaderView{nodes: c.seeds})
@@ -181,6 +180,9 @@ func (c *cluster) describeCluster(ctx context.Context, target *node) (described 
 	if described.ShardCount < 1 || described.ShardCount > binarywrite.MaxParts {
 		return described, fmt.Errorf("%s reports %d shards, expected 1 to %d", target.url, described.ShardCount, binarywrite.MaxParts)
 	}
+	if !described.HasNameChecksums {
+		return described, fmt.Errorf("the cluster at %s has nodes of a release before 0.5.0; upgrade them, or use that release's client", target.url)
+	}
 	return described, nil
 }
 
@@ -214,7 +216,7 @@ func (c *cluster) probeNode(ctx context.Context, target *node) bool {
 	if current == nil || response.Header.Get(binarywrite.ClusterHeader) != "" { // send has compared the header.
 		return true
 	}
-	// A node before 0.5.0 does not send the header, and a proxy may remove it.
+	// A proxy may remove the header.
 	if !slices.Contains(c.seeds, target) && response.Header.Get("X-Influxdb-Build") != "sensorlog" {
 		return false
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"unique"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
@@ -20,12 +19,7 @@ type session struct {
 	hash   uint64
 	shards []shardIDs
 	routes routeCache
-	// isUpgraded means that the cluster has begun to check name checksums after the handshake.
-	isUpgraded atomic.Bool
 }
-
-// sendsNameChecksums reports whether every node of the cluster accepts name checksums.
-func (s *session) sendsNameChecksums() bool { return s.HasNameChecksums || s.isUpgraded.Load() }
 
 // encodePart sets p.sent.
 func (s *session) encodePart(p *part) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
@@ -80,4 +81,14 @@ func TestExpiredRowWithCachedIDsIsRefusedAlone(t *testing.T) {
 	}
 	requireReadings(t, engine, expected)
 	requireNumberedRows(t, engine, client)
+}
+
+func TestClientNamesTheUpgradeThatAnOlderClusterNeeds(t *testing.T) {
+	url := startServer(t, func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(response, `{"cluster_id": "old", "shard_count": 1}`)
+	})
+	client, ctx := startClient(t, Config{URLs: []string{url}})
+	if _, err := client.cluster.openSession(ctx); err == nil || !strings.Contains(err.Error(), "a release before 0.5.0; upgrade them") {
+		t.Fatalf("error = %v, expected one that names the upgrade", err)
+	}
 }

@@ -200,7 +200,7 @@ func (c *cluster) prepareRead(ctx context.Context) error {
 	if errors.Is(err, errUndecidedCluster) || ctx.Err() != nil {
 		return err
 	}
-	return nil // The read reports other failures itself. A node before 0.5.0 describes its cluster only to writers.
+	return nil // The read reports other failures itself.
 }
 
 // readRecords calls visit for each line of a CSV answer, until it returns false.

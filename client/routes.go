@@ -49,9 +49,7 @@ func (c *routeCache) storeRoutes(demands []sharding.Demand, fetched binarywrite.
 		c.destinations = map[sharding.Key]sharding.Destination{}
 	}
 	for index, route := range fetched.Routes {
-		if route.Shard != sharding.NoShard {
-			c.destinations[demands[index].Key] = route.Destination
-		}
+		c.destinations[demands[index].Key] = route.Destination
 	}
 }
 
@@ -74,9 +72,6 @@ type pendingRow struct {
 // beginSession starts the delivery anew, in another cluster.
 func (d *delivery) beginSession(current *session) {
 	*d = delivery{deliveryPlan: d.deliveryPlan, session: current, maxTimestamp: math.MinInt64}
-	if d.predecessor != nil {
-		d.unroutedRows = slices.Clip(d.predecessor.unroutedRows)
-	}
 	selected := d.indexes
 	for index, rows := 0, d.rows; len(rows) > 0; index++ {
 		pending := pendingRow{index: index}
@@ -112,11 +107,6 @@ func (d *delivery) splitRows() error {
 	}
 	partByDestination := map[sharding.Destination]*part{}
 	for _, pending := range d.unsplitRows {
-		if pending.destination.Shard == sharding.NoShard {
-			d.refused = append(d.refused, RefusedRow{Index: pending.index, Reason: sharding.ErrDirectoryFull.Error()})
-			d.unroutedRows = d.unroutedRows.AppendRow(pending.Row)
-			continue
-		}
 		p := partByDestination[pending.destination]
 		if p == nil {
 			p = &part{Destination: pending.destination, directoryEpoch: epoch}
@@ -157,6 +147,9 @@ func (d *delivery) fetchRoutes() (sharding.DirectoryEpoch, error) {
 	fetched, err := d.requestRoutes(listed)
 	if err != nil {
 		return 0, err
+	}
+	if slices.ContainsFunc(fetched.Routes, func(route sharding.Route) bool { return route.Shard == sharding.NoShard }) {
+		return 0, sharding.ErrDirectoryFull // From format version 5, the part's shard refuses such a row instead.
 	}
 	d.session.routes.storeRoutes(listed, fetched)
 	for index := range d.unsplitRows {

@@ -72,14 +72,8 @@ func (d *delivery) handleRefusal(target *node, parts []*part, refusal *StatusErr
 			p.isFinished = true
 		}
 	case !isTooLarge && refusal.StatusCode != http.StatusBadRequest: // A cancellation would be refused too.
-	case d.session.sendsNameChecksums():
-		d.cancelParts(target, parts, refusal, maySplit)
 	default:
-		d.client.cluster.handshake.DoChan("", d.client.cluster.updateSession) // The upgrade may have ended.
-		for _, p := range parts {
-			p.err = fmt.Errorf("%w; a batch can be canceled or divided only once every node runs 0.5.0 or later", refusal)
-			p.isFinished = !isUncertain
-		}
+		d.cancelParts(target, parts, refusal, maySplit)
 	}
 }
 

@@ -60,7 +60,7 @@ type Request struct {
 	Fingerprint  uint64
 	MaxTimestamp int64
 	Parts        []Part // Strictly ascending by CompareDestinations.
-	// UnroutedRows identifies the rows of the batch that a full directory has refused. Releases before 0.4.0 refuse a request that has any.
+	// UnroutedRows identifies the rows of the batch that a full directory has refused. Only the clients of earlier releases send any.
 	// In a request without Parts it has up to MaxCanceledTurbines values of sharding.Key.NameTurbine: those of the parts that are canceled next.
 	UnroutedRows row.Fingerprints
 	// HasNameChecksums selects version 2, which nodes before 0.5.0 refuse. Version 1 omits Part.NameChecksum.

@@ -189,7 +189,6 @@ func (c *caller) exchangeLookup(request *lookupRequest, nodes []topology.NodeID,
 	r := c.router
 	request.directoryEpoch = r.DirectoryEpoch()
 	request.shardEpochs = r.epochs.listShardEpochs()
-	request.isExtended = true
 	if request.hasWrite() {
 		c.nextPrefetchTime = startTime.Add(prefetchDelay)
 	}

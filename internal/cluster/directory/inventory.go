@@ -152,9 +152,7 @@ func decodeInventory(encoded []byte) (*inventory, error) {
 	for range decoder.Count() {
 		v.marks = append(v.marks, farmMark{farm: sharding.NameHash(decoder.Uint64()), shardCount: int(decoder.Uvarint())})
 	}
-	if decoder.Len() > 0 { // Releases before 0.5.0 omit these.
-		v.hasUnlistedDrops, v.isChecked = decoder.Bool(), decoder.Bool()
-	}
+	v.hasUnlistedDrops, v.isChecked = decoder.Bool(), decoder.Bool()
 	return v, decoder.Err()
 }
 

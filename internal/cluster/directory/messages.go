@@ -58,8 +58,6 @@ type lookupRequest struct {
 	// directoryEpoch and shardEpochs are the greatest that the sender knows. Shard epochs of zero are left out.
 	directoryEpoch sharding.DirectoryEpoch
 	shardEpochs    []shardEpoch
-	// isExtended means that the sender reads the failure and the prefetch of a lookupReply. Release 0.3.0 does not.
-	isExtended bool
 	// cursor, unless nil, asks for a prefetch.
 	cursor *keyCursor
 }
@@ -122,9 +120,7 @@ func (r *lookupRequest) encode(kind byte) []byte {
 	for _, known := range r.shardEpochs {
 		encoded = wire.AppendUvarints(encoded, uint64(known.shard), uint64(known.epoch))
 	}
-	if r.isExtended {
-		encoded = wire.AppendBool(encoded, r.cursor != nil)
-	}
+	encoded = wire.AppendBool(encoded, r.cursor != nil)
 	if r.cursor != nil {
 		encoded = wire.AppendUvarints(encoded, r.cursor.logID, r.cursor.index)
 	}
@@ -143,8 +139,7 @@ func decodeLookupRequest(decoder *wire.Decoder, shardCount int) *lookupRequest {
 	for range decoder.Count() {
 		request.shardEpochs = append(request.shardEpochs, shardEpoch{decodeShard(decoder, shardCount), uint32(decoder.Uvarint())})
 	}
-	request.isExtended = decoder.Len() > 0
-	if request.isExtended && decoder.Bool() {
+	if decoder.Len() > 0 && decoder.Bool() { // Release 0.5.0 omits the flag within a prefetch.
 		request.cursor = &keyCursor{logID: decoder.Uvarint(), index: decoder.Uvarint()}
 	}
 	return request

@@ -199,18 +199,15 @@ func (r *Router) relayLookup(request *lookupRequest, deadline time.Time) (*looku
 		if len(missing.written) > 0 {
 			r.leaderCaller.addLookup(missing, deadline)
 		}
-	case failure != nil && request.isExtended:
+	case failure != nil:
 		r.leaderCaller.addLookup(missing, deadline) // It ends the outage, or leads to a scan.
 		reply.failure = failure
 	default:
 		completed, err := r.completeReply(reply, missing, &r.leaderCaller, deadline)
-		switch {
-		case err == nil:
+		if err == nil {
 			reply = completed
-		case request.isExtended:
+		} else {
 			reply.failure = err
-		default:
-			return nil, err
 		}
 	}
 	if request.cursor != nil {

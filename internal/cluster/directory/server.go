@@ -159,14 +159,9 @@ func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*look
 	} else {
 		reply = l.answerWithPrefetch(request, &s.config)
 	}
-	if request.isExtended {
-		reply.position = l.table.computePosition()
-	}
+	reply.position = l.table.computePosition()
 	s.chargeTableLocked(l.table)
 	s.mutex.Unlock()
-	if reply.failure != nil && !request.isExtended {
-		return nil, reply.failure
-	}
 	return reply, s.commitRecords(leader, deadline)
 }
 

@@ -24,8 +24,6 @@ type controller struct {
 	agent  *Agent
 	term   topology.Term
 	logger *slog.Logger
-	// isResumed is the value of Timeline.IsResumed.
-	isResumed bool
 	// reconcileDue and pushDue wake the reconciliation and push loops.
 	reconcileDue, pushDue chan struct{}
 
@@ -57,13 +55,8 @@ type controller struct {
 
 // runControllers runs a controller for each term in which this node leads the metadata group.
 func (a *Agent) runControllers(ctx context.Context) {
-	isResumed := false
 	a.controllerHealth.recordSuccess(time.Now(), nil)
 	for sleep(ctx, leadershipCheckInterval) {
-		if a.Map().Group(topology.MetadataShard).replicaOn(a.NodeID()) != 0 {
-			status, _ := a.findLocalStatus(topology.MetadataShard)
-			isResumed = status.IsPolling || isResumed && (status.Leader == 0 || status.IsLeader)
-		}
 		term := a.findControllerTerm()
 		if term == 0 {
 			a.controllerHealth.recordSuccess(time.Now(), nil)
@@ -80,7 +73,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 			}
 		})
 		c := &controller{
-			agent: a, term: term, isResumed: isResumed, logger: a.config.Logger.With("controller_term", term),
+			agent: a, term: term, logger: a.config.Logger.With("controller_term", term),
 			reconcileDue: make(chan struct{}, 1), pushDue: make(chan struct{}, 1),
 			busyShards: map[topology.ShardID]*plannedMove{}, downSince: map[topology.NodeID]time.Time{},
 			moves: newMoveMonitor(max(2*a.config.HealDelay, minStallTimeout)),
@@ -91,7 +84,6 @@ func (a *Agent) runControllers(ctx context.Context) {
 			c.logger.Warn("cannot start the controller", "error", err)
 			a.controllerHealth.recordFailure(err)
 		}
-		isResumed = isResumed && err != nil
 		cancel()
 		watcher.Wait()
 	}
@@ -127,7 +119,6 @@ func (c *controller) run(ctx context.Context) error {
 			return err
 		}
 		next.beginTimeline(consensus.EpochOf(c.term), time.Now())
-		next.Timelines[len(next.Timelines)-1].IsResumed = c.isResumed
 		return nil
 	})
 	if err != nil {

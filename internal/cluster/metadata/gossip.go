@@ -110,7 +110,7 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 		}
 		reply.Ancestry = a.describeAncestryLocked()
 		if own := current.describeAncestry(); own.isTiedWith(callerAncestry) { // The caller must stop too.
-			reply.Ancestry = own.describeTieTo(callerAncestry)
+			reply.Ancestry = own
 		}
 		abbreviated := reply.Ancestry.abbreviate()
 		_, canCallerComplete := abbreviated.complete(callerAncestry)
@@ -190,7 +190,7 @@ func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 	peerAncestry, _ := reply.Ancestry.complete(ownAncestry) // The callee abbreviates only what this node has.
 	// A callee that runs on in a tie has seen only its own side.
 	if own := current.describeAncestry(); !reply.IsStale && own.isTiedWith(peerAncestry) {
-		request.Ancestry = own.describeTieTo(peerAncestry)
+		request.Ancestry = own
 		_, _ = a.helloProcedure.callAddress(ctx, address, callTimeout, request) // The next hello repeats it.
 	}
 	a.mutex.Lock()

@@ -211,13 +211,8 @@ func (a *Agent) collectDigests(ctx context.Context, shard topology.ShardID) (Ver
 }
 
 // formatExpiredDigest gives equal texts to digests that differ only by rounding. It returns "" if there are no
-// expired readings, or if a replica of an earlier release cannot report them.
+// expired readings.
 func formatExpiredDigest(own store.ExpiredDigest, replicas []replica.ReplicaDigest) string {
-	for _, other := range replicas {
-		if other.Err == nil && !other.Digest.Expired.IsKnown {
-			return ""
-		}
-	}
 	if own.BucketCount == 0 {
 		return ""
 	}

@@ -120,12 +120,10 @@ func TestControllerContinuesNoMapOfAnotherMembership(t *testing.T) {
 	}
 }
 
-// A controller can miss its own poll, so the flag may be set on the present side alone.
-func TestTieOfASplitIgnoresWhichSideResumedFromDisks(t *testing.T) {
+func TestTieOfASplitIgnoresTheClocks(t *testing.T) {
 	shared := extendMap(newTestMap(3, 1, 1, 1), 1, 5)
 	for _, staleStartSecond := range []int64{2, 4} {
 		stale := extendMap(shared, staleStartSecond, 3)
-		stale.Timelines[len(stale.Timelines)-1].IsResumed = true
 		present := extendMap(shared, 3, 3)
 		if !stale.describeAncestry().isTiedWith(present.describeAncestry()) {
 			t.Errorf("with the clocks at %d s and 3 s, one side continues", staleStartSecond)

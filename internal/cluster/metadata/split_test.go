@@ -127,26 +127,6 @@ func TestSymmetricSplitStopsBothSides(t *testing.T) {
 	}
 }
 
-// A release before 0.5.0 stops only if the other side has moved its metadata group, and either it has not or its own timeline began later.
-func TestTieOutranksAPeerOfAnEarlierRelease(t *testing.T) {
-	var peer ancestry
-	machines := startWithMaps(t, func(first *Map) [2]*Map {
-		shared := extendMap(first, 1, 5)
-		peer = extendMap(extendMap(shared, 0, 1), 2, 3).describeAncestry()
-		peer.MetadataMembers = nil
-		peer.HasOnlyVoters = false
-		return [2]*Map{moveMetadataGroup(extendMap(shared, 3, 3)), shared}
-	})
-	agent := machines[0].agent
-	reply, err := agent.handleHello(t.Context(), helloRequest{ClusterID: agent.Map().ClusterID, NodeID: 2, Ancestry: peer})
-	branch := reply.Ancestry.findBranch(peer)
-	peerBranch := peer.findBranch(reply.Ancestry)
-	if err != nil || !reply.IsStale || !peer.isForkedFrom(reply.Ancestry) || branch.FirstVersion != peerBranch.FirstVersion ||
-		reply.Ancestry.MetadataVersion < branch.FirstVersion || branch.StartTime >= peerBranch.StartTime {
-		t.Fatalf("the reply is %+v with error %v, expected a stopped node whose ancestry outranks %+v", reply, err, peer)
-	}
-}
-
 // The survivor's log ends in an update that the next controller discarded. The other node has that controller's map.
 func TestForcedRecoveryOfADiscardedUpdateIsNoSplit(t *testing.T) {
 	for _, helloStep := range []string{"before the controller", "before its first map", "after its first map"} {

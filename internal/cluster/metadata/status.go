@@ -22,7 +22,7 @@ type Status struct {
 	Metadata    ShardStatus   `json:"metadata"`
 	// FormatVersion is the cluster's.
 	FormatVersion topology.FormatVersion `json:"format_version"`
-	// RequiresTokens is set by the HTTP handler. Releases before 0.5.0 omit it.
+	// RequiresTokens is set by the HTTP handler.
 	RequiresTokens bool `json:"requires_tokens,omitempty"`
 	// HasCompleteOmissions is that of Map, for a backup.
 	HasCompleteOmissions bool `json:"complete_omissions,omitempty"`

@@ -25,10 +25,7 @@ const (
 type Timeline struct {
 	ID           string `json:"id"`
 	FirstVersion uint64 `json:"first_version"`
-	// IsResumed means that the controller's replica had polled its peers, as after a reboot, and had followed no leader since.
-	// It is sampled, and so unreliable. Only earlier builds use it, to break ties.
-	IsResumed bool `json:"is_resumed,omitempty"`
-	// StartTime is in Unix milliseconds. Only earlier releases use it, to break ties.
+	// StartTime is in Unix milliseconds. It is only informative, because clocks do not order timelines.
 	StartTime int64 `json:"start_time"`
 	// ParentVersion is the committed version from which a forced recovery continued. Only the first timeline of an epoch has one.
 	ParentVersion uint64 `json:"parent_version,omitempty"`
@@ -73,12 +70,11 @@ type ancestry struct {
 	Version   uint64     `json:"version"`
 	Timelines []Timeline `json:"timelines"`
 	// MetadataVersion is the version of the metadata group's last change.
-	MetadataVersion uint64 `json:"metadata_version"`
-	// MetadataMembers is empty from releases before 0.5.0, which do not send the next two either.
-	// HasOnlyVoters means that every node is a voter of the metadata group.
+	MetadataVersion uint64               `json:"metadata_version"`
 	MetadataMembers []topology.ReplicaID `json:"metadata_members,omitempty"`
-	HasOnlyVoters   bool                 `json:"has_only_voters,omitempty"`
-	BaseVersion     uint64               `json:"base_version,omitempty"`
+	// HasOnlyVoters means that every node is a voter of the metadata group.
+	HasOnlyVoters bool   `json:"has_only_voters,omitempty"`
+	BaseVersion   uint64 `json:"base_version,omitempty"`
 	// IsAbbreviated means that Timelines lacks the earlier ones. The receiver calls complete before anything else.
 	IsAbbreviated bool `json:"is_abbreviated,omitempty"`
 }
@@ -196,25 +192,6 @@ func (a ancestry) isStaleForkOf(other ancestry) bool {
 	isOtherProvenOld := other.HasOnlyVoters && other.MetadataVersion < min(ownBranch.FirstVersion, otherBranch.FirstVersion)
 	hasOwnMoved := a.MetadataVersion >= ownBranch.FirstVersion && !haveSameElements(a.MetadataMembers, other.MetadataMembers)
 	return !isOtherProvenOld || !hasOwnMoved
-}
-
-// describeTieTo returns the ancestry that stops peer, which is tied with a. A release before 0.5.0 knows
-// no ties, and stops only for a side that left their shared versions no earlier, has moved its metadata group and has the earlier start time.
-func (a ancestry) describeTieTo(peer ancestry) ancestry {
-	if len(peer.MetadataMembers) > 0 {
-		return a
-	}
-	peerFirstVersion := peer.findBranch(a).FirstVersion
-	branchIndex := a.countTimelines(a.findBranch(peer).FirstVersion - 1)
-	a.Version = max(a.Version, peerFirstVersion)
-	a.MetadataVersion = a.Version
-	a.Timelines = slices.Clone(a.Timelines)
-	for index := branchIndex; index < len(a.Timelines); index++ {
-		a.Timelines[index].FirstVersion = max(a.Timelines[index].FirstVersion, peerFirstVersion)
-		a.Timelines[index].StartTime = 0
-		a.Timelines[index].IsResumed = false
-	}
-	return a
 }
 
 // isTiedWith reports whether the maps have forked, and either side may be the stale one.

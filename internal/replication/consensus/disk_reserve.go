@@ -1,6 +1,6 @@
 package consensus
 
-// diskLowMark is the Position.Term in the heartbeat response of a follower with Config.IsDiskLow. Earlier releases ignore it.
+// diskLowMark is the Position.Term in the heartbeat response of a follower with Config.IsDiskLow.
 const diskLowMark = 1
 
 // NeedsDiskReserve reports whether this replica leads, and cannot commit without a voter whose Config.IsDiskLow is set.

@@ -14,7 +14,7 @@ const (
 	reportProvesCommit uint64 = 1 << 32
 )
 
-// Two bytes of a report's flags hold the fingerprints of the lineages under which those voters did so, or 0 from an earlier release.
+// Two bytes of a report's flags hold the fingerprints of the lineages under which those voters did so.
 const (
 	termFingerprintShift   = 48
 	commitFingerprintShift = 56
@@ -67,7 +67,7 @@ func (r *Replica) isApplicable(other report, fingerprintShift int, suspect repor
 		return true
 	}
 	fingerprint := uint8(other.flags >> fingerprintShift)
-	return fingerprint != 0 && fingerprint != computeFingerprint(suspect.lineage) && r.findPeerLineage(suspect.from) == suspect.lineage
+	return fingerprint != computeFingerprint(suspect.lineage) && r.findPeerLineage(suspect.from) == suspect.lineage
 }
 
 // applyEvidence counts the local disk as lost if a report proves that, whatever an operator has said.

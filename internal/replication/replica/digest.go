@@ -100,11 +100,7 @@ func EncodeDigestCall(shard topology.ShardID, index topology.LogIndex) []byte {
 func DecodeDigestReply(reply []byte) (store.Digest, error) {
 	decoder := wire.NewDecoder(reply)
 	digest := store.Digest{ReadingCount: decoder.Uvarint(), Sum: decoder.Uvarint()}
-	if decoder.Len() > 0 {
-		digest.Expired = store.ExpiredDigest{
-			IsKnown: true, BucketCount: decoder.Uvarint(), Sum: decoder.Uvarint(), Means: math.Float64frombits(decoder.Uvarint()),
-		}
-	}
+	digest.Expired = store.ExpiredDigest{BucketCount: decoder.Uvarint(), Sum: decoder.Uvarint(), Means: math.Float64frombits(decoder.Uvarint())}
 	return digest, decoder.Err()
 }
 

@@ -40,9 +40,9 @@ type BatchHeader struct {
 	Untrusted    bool   // The source IDs and field indexes came from outside the cluster.
 	IsJoined     bool   // A Joiner has built the rows, so they do not match the fingerprints of omissions.
 	Epoch        uint32 // The shard epoch in which the IDs were resolved.
-	// HasCompleteOmissions means that a limit has refused no row other than the command's omissions. It needs format version 5.
+	// HasCompleteOmissions means that a limit has refused no row other than the command's omissions.
 	HasCompleteOmissions bool
-	// IsLookup means that the leader answers the command as a retry or with Absent, and never appends it. It needs format version 5.
+	// IsLookup means that the leader answers the command as a retry or with Absent, and never appends it. Only release 0.5.0 sets it.
 	IsLookup bool
 }
 

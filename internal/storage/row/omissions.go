@@ -13,7 +13,7 @@ const (
 	fingerprintBytes     = 8
 )
 
-// CancellationFingerprint omits every row of a batch ID, as the only omission of a batch without rows. It needs format version 4.
+// CancellationFingerprint omits every row of a batch ID, as the only omission of a batch without rows.
 const CancellationFingerprint = 1
 
 // Omissions describes the rows of a request with a batch ID that were refused before the others were submitted.

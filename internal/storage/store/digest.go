@@ -25,7 +25,6 @@ type Digest struct {
 
 // ExpiredDigest is a checksum of the 10-minute rollups between the retention floors.
 type ExpiredDigest struct {
-	IsKnown     bool // False for a node of an earlier release.
 	BucketCount uint64
 	Sum         uint64 // Of one hash per bucket, over the fields that have no rounding error.
 	// Means is a weighted sum of each bucket's mean over its greatest magnitude.
@@ -65,7 +64,7 @@ func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint
 	if damage, err := s.reportMissingFiles(); damage != nil || err != nil {
 		return Digest{}, cmp.Or(damage, err)
 	}
-	digest := Digest{Expired: ExpiredDigest{IsKnown: true}}
+	var digest Digest
 	var selection catalog.Selection
 	reader := s.NewReader()
 	names := s.Catalog()

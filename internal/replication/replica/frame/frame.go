@@ -39,10 +39,9 @@ const (
 	KindResult
 	KindLeaderQuery
 	KindLeaderAnswer
-	// The further kinds need format version 2. Release 0.2.0 has other uses for 5 to 7.
-	KindSeriesMemory Kind = 8
-	KindLagNotice    Kind = 9
-	// These need format version 3.
+	// Kinds 5 to 7 are unused.
+	KindSeriesMemory   Kind = 8
+	KindLagNotice      Kind = 9
 	KindReadStateQuery Kind = 10
 	KindReadState      Kind = 11
 )
@@ -106,7 +105,7 @@ type Proposal struct {
 	// IsResend means that an earlier attempt may be in the log, after SearchAfter.
 	IsResend, IsBackfill bool
 	SearchAfter          topology.LogIndex
-	// NameChecksum describes the command's numbered rows. Any value but zero needs format version 4.
+	// NameChecksum describes the command's numbered rows.
 	NameChecksum row.NameChecksum
 }
 
