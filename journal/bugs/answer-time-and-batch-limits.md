@@ -13,7 +13,7 @@ The runs on separate machines and the hour of faults were not repeated. So no la
 
 A request is atomic because it is one log entry, and an entry must be bounded ([large-entry-causes-elections.md](large-entry-causes-elections.md)). Beyond the bound a node can refuse the request or divide it.
 With a batch ID it refuses. Without one it divides, since stock collectors discard a batch on 413. After a failure the answer is 503 with the outcome `unknown`, and a retry completes it.
-Staging the pieces and applying them at once would need a new format for segments; [admission.md](../admission.md) has that option. `TestKnownIssueOversizedRequestWithoutIDIsNotAtomic` shows the limit.
+Staging the pieces and applying them at once would need a new format for segments; [admission.md](../admission.md) has that option. `TestPartlyStoredOversizedRequestHasAnUnknownOutcomeAndARetryCompletesIt` shows the limit.
 
 Telegraf 1.39.3 confirmed that against a mock: its `influxdb` output discards the batch on a 413 with JSON. A refusal would also end the documented upload of files up to 128 MB.
 

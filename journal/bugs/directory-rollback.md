@@ -50,4 +50,4 @@ All need two old disks of the metadata group, which are outside the fault model.
 
 **Cost.** One call per node or relay at each election. A paused node delays the lookups of the first 0.5 s.
 
-**Tests.** `TestLeaderRebuildsATableThatLacksACachedRoute`, `TestLeaderComparesTheTableWithANodeThatAnswersLate`, `TestKnownIssueRollbackHidesTheCachedRouteOfAnUnreachableNode`.
+**Tests.** `TestLeaderRebuildsATableThatLacksACachedRoute`, `TestLeaderComparesTheTableWithANodeThatAnswersLate`, `TestLookupDoesNotWaitForAnUnreachableNode`.

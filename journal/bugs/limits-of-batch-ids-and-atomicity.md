@@ -16,7 +16,7 @@ The harm is that of a write without an ID: a client that encodes its retry diffe
 | 503 while the table is full | Caps such a node at 5,600 requests per second, to detect a client's mistake |
 | A Bloom filter, confirmed on disk | Possible, and not built. Records are sorted by time and content, so each of 600 false hits per second would read all young records. It needs an index by ID, which is a new segment format |
 
-**Test.** `TestKnownIssueFullTableMissesAReusedBatchID`, which also requires that the other content is not taken for a duplicate.
+**Test.** `TestReusedBatchIDIsANewBatchOnceItHasLeftAFullTable`, which also requires that the other content is not taken for a duplicate.
 
 ## A request without an ID is not atomic above 16 MiB for one shard
 
@@ -31,10 +31,10 @@ Three nodes of 4 GiB with 24 shards shared four cores, beside small writes to al
 It was not kept: a legal request would disturb other shards and may never commit. A higher threshold only moves the limit, and slow links need the present one.
 413 makes stock clients discard the body, which is worse than a part of it after a 503 that they retry. Staging pieces in the log would need seals and segments that carry staged rows, and was not built.
 
-**Test.** `TestKnownIssueOversizedRequestWithoutIDIsNotAtomic`.
+**Test.** `TestPartlyStoredOversizedRequestHasAnUnknownOutcomeAndARetryCompletesIt`.
 
 ## A retry without an ID undoes a correction
 
 No fix exists. The requests A, B, A are the same bytes whether the third is a late retry or a deliberate reversal. The brief requires that the later write wins, so the reversal must be stored.
 
-**Test.** `TestKnownIssueRetryWithoutIDUndoesACorrection`.
+**Test.** `TestOnlyAnIDKeepsARetryFromOverwritingACorrection`.

@@ -9,3 +9,5 @@
 **Limit.** Such a node that is down in that time never learns of its removal, and answers 503. It exits only for a map that lacks it, in a format that it can read, and the cluster no longer writes one (`TestKnownIssueRemovedNodeOfAnEarlierReleaseGetsNoMap`).
 
 **Test.** `TestFormatWaitsUntilARemovedNodeHasHadItsMap`.
+
+**Since the [minimum format](../minimum-format.md),** the code and the `TestKnownIssue` tests above that concern releases before 0.5.0 are gone. docs/installation.md lists what an upgrade still needs.

@@ -22,4 +22,4 @@ Applying nothing until all replacements have arrived would stall the replica for
 **Cost.** Two syncs for each term in which a replica receives final files, only in a shard that has had a forced recovery.
 
 **Tests.** `TestRestartInCatchUpKeepsRollupsOfTheCurrentEpoch`, `TestReplicaKeepsOnlyRollupsOfItsOwnHistory`, `TestEpochCheckAwaitsARunningRollupInstall` and `TestReplicaWithoutALeaderKeepsReceivedRollups` fail without their fixes.
-`TestKnownIssueRollupsOfAnUnknownTermAreDroppedBeforeTheirReplacement` shows what remains.
+`TestReplicaKeepsOnlyRollupsOfItsOwnHistory` shows what remains.

@@ -12,3 +12,5 @@ The upgrade step of 0.3.0 covers it: without `rp`, the retry got 204 and one rea
 Knowing the release would not suffice either. 0.2.0 stored the same bytes for `db=d` and for `db=d&rp=week`. A later request for `d/week` is a new write after the first and a retry after the second, so any answer is wrong for one of them.
 
 **Test.** `TestKnownIssueRetryWithRetentionPolicyAfterUpgrade`.
+
+**Since the [minimum format](../minimum-format.md),** the code and the `TestKnownIssue` tests above that concern releases before 0.5.0 are gone. docs/installation.md lists what an upgrade still needs.

@@ -63,8 +63,8 @@ By reading: after a start, the table of recent IDs cannot rule out a segment wit
 
 **What remains.** Batches that were stored before format version 5. They have the same records as one that was trimmed without a record, for which [no exact rule exists](trimmed-batch-during-upgrade.md).
 
-**Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`, `TestRetryOfATrimmedBatchReportsNoDeletedTurbine`, `TestRowThatAnEarlierReleaseTrimmedIsNotReportedAsStored`;
-`TestKnownIssueLimitRefusesRowsStoredBeforeTheUpgrade` for the rest.
+**Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`, `TestRetryOfATrimmedBatchReportsNoDeletedTurbine`, `TestRowOfABatchFromBeforeFormat5IsNotReportedAsStored`;
+`TestRowOfABatchFromBeforeFormat5IsNotReportedAsStored` for the rest.
 
 ## After a restore
 

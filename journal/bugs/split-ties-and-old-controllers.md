@@ -14,7 +14,7 @@ It now refuses a newer map whose metadata group is not its own membership, unles
 
 **Two forced recoveries of the metadata group** that knew nothing of each other were a tie too. The command now tells every reachable node the epoch first, so the second exceeds it.
 
-**Tests.** `TestTieOfASplitIgnoresWhichSideResumedFromDisks`, `TestControllerContinuesNoMapOfAnotherMembership`, `TestEveryReachableNodeRemembersTheEpochOfTheMetadataGroup`, and the Spin variant `BREAK_TIES_BY_CLOCK`.
+**Tests.** `TestTieOfASplitIgnoresTheClocks`, `TestControllerContinuesNoMapOfAnotherMembership`, `TestEveryReachableNodeRemembersTheEpochOfTheMetadataGroup`, and the Spin variant `BREAK_TIES_BY_CLOCK`.
 
 **The rule of the resumed side was removed.** An independent model's test on real processes showed that the flag is sampled and can be missed, so that only the present side stopped. Such a split is now a tie.
 It also showed that `status` was diagnosed before the tie was known, and advised emptying both sides; the unit test had diagnosed it again itself.
@@ -37,7 +37,7 @@ With three sides, each pair is judged when it meets, and a stopped node passes o
 
 **Cost.** If the old side has admitted a node too, an operator now has to choose. A present side that runs only 0.4.0 does not state its admissions.
 
-**Tests.** `TestForkWithoutEvidenceIsATie`, `TestTieOutranksAPeerOfAnEarlierRelease`, `TestOpenCallReachesANodeOfAnEarlierRelease`.
+**Tests.** `TestForkWithoutEvidenceIsATie`, `TestOpenCallReachesANodeOfAnEarlierRelease`.
 
 **Two faults of that fix,** found by an independent model on real processes. A node that joined in the one version that no longer decides a split was overlooked, so only the present side stopped.
 And 0.4.0 and this release reached opposite verdicts on a lead of one version, so that neither side stopped.

@@ -15,3 +15,5 @@ The retry must report s in the first. In the second, that report makes the clien
 **Cost.** During an upgrade from 0.3.0, a Go client's batch with a refused row waits until the upgrade ends or the limit is raised.
 
 **Tests.** `TestEarlierReleaseIsNotToldToTrimABatchWithID`; `TestKnownIssueRetryOfBatchThatAnEarlierReleaseTrimmed` for the rest.
+
+**Since the [minimum format](../minimum-format.md),** the code and the `TestKnownIssue` tests above that concern releases before 0.5.0 are gone. docs/installation.md lists what an upgrade still needs.

@@ -30,7 +30,7 @@ at the end of an earlier, valid string with newlines and a final `=`, and the li
 - After a string with newlines and a final `=`, a cut string whose content reads as fields or a timestamp.
 - After a cut string, a line without a timestamp whose last string starts with a newline and ends like `a b=`.
 - After a cut string, a comment that ends in its only quote, or a string that starts with a newline and whose last line starts with `#`. Such a body can be valid line protocol, and then gets 204.
-  This case was reproduced on a real node. Refusing such a body would change the meaning of valid requests. `TestKnownIssueLaterQuoteClosesACutString` shows it.
+  This case was reproduced on a real node. Refusing such a body would change the meaning of valid requests. `TestLinesBeforeAClosingQuoteAreStringContent` shows it.
 
 ## Retries across the upgrade
 
@@ -80,3 +80,5 @@ Excluding those parses from the deadline made one cut string delay the answer to
 **Tests.** That one, `TestEarlierParsesDoNotCountAgainstTheDeadline` and `TestBatchThatIsParsedAgainWithoutTheCacheAppliesOnceAcrossUpgrade`.
 An independent model's mutation test showed that the deadline test accepted any positive extension. It now injects a clock that advances with the parsed bytes, and requires the exact extension:
 1 ns per call, half the time, and 1 ns too much each fail it.
+
+**Since the [minimum format](../minimum-format.md),** the code and the `TestKnownIssue` tests above that concern releases before 0.5.0 are gone. docs/installation.md lists what an upgrade still needs.

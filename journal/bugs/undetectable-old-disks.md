@@ -1,6 +1,6 @@
 # Losses that no rule can detect
 
-Recorded from a model's review of the manual. These are arguments; no change was tried. `TestKnownIssueTwoOldDisksLoseAWrite` and `TestKnownIssueWrongVouchLosesAWrite` show the first two.
+Recorded from a model's review of the manual. These are arguments; no change was tried. `TestWriteSurvivesOneOldDiskButNotTwo` and `TestVouchWithoutContraryEvidenceIsTrusted` show the first two.
 
 | Case | The execution that looks the same |
 |---|---|
