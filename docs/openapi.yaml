@@ -412,12 +412,26 @@ paths:
       - {$ref: "#/components/parameters/match"}
       - {$ref: "#/components/parameters/start"}
       - {$ref: "#/components/parameters/end"}
+      - {name: nonce, in: query, schema: {type: string}, description: "From POST /api/v1/delete/nonce. Each shard then deletes at most once, and within 30 s of its issue"}
       - {$ref: "#/components/parameters/confirm"}
     post:
       summary: Delete readings, or preview that
       x-roles: [admin]
       responses:
         "200": {description: "The counts of the matching data, and whether the deletion was applied", content: {application/json: {}}}
+        "412": {description: "The nonce is stale on some shards. Renew it, and repeat the request", content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/delete/nonce:
+    parameters:
+      - {$ref: "#/components/parameters/match"}
+      - {$ref: "#/components/parameters/start"}
+      - {$ref: "#/components/parameters/end"}
+      - {name: nonce, in: query, schema: {type: string}, description: "An earlier nonce of this deletion, to renew it"}
+    post:
+      summary: The nonce for one deletion
+      x-roles: [admin]
+      responses:
+        "200": {description: "`nonce`, which is empty until every node runs a release after 0.5.0", content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/shards/{id}/backup:
     parameters:
@@ -482,6 +496,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{name}/vouch:
     parameters:
+      - {$ref: "#/components/parameters/process_id"}
       - {$ref: "#/components/parameters/node"}
       - {$ref: "#/components/parameters/confirm"}
     post:
@@ -493,6 +508,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/vouch:
     parameters:
+      - {$ref: "#/components/parameters/process_id"}
       - {$ref: "#/components/parameters/confirm"}
     post:
       summary: Declare the disks of all reachable nodes current, as after a power loss
@@ -502,7 +518,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/force-recovery:
     parameters:
-      - {name: listing, in: query, description: "The `shards` of an earlier response, as JSON. A confirmation gives up nothing else", schema: {type: string}}
+      - {name: listing, in: query, description: "The `shards` of an earlier response, as JSON. A confirmation gives up nothing else, and needs it unless `is_plan_optional`", schema: {type: string}}
       - {$ref: "#/components/parameters/confirm"}
     post:
       summary: Restart the shards that lost their majority. Acknowledged writes may be lost
@@ -680,6 +696,7 @@ components:
     limit: {name: limit, in: query, schema: {type: integer}, description: "Maximum number of results"}
     lookbackDelta: {name: lookback_delta, in: query, schema: {type: string}, description: "How far a plain selector looks back. Default: 5m"}
     precondition: {name: precondition, in: query, schema: {type: string}, description: "From GET /api/v1/precondition. The change then applies at most once, and not after a later change of its subject"}
+    process_id: {name: process_id, in: query, schema: {type: array, items: {type: string}}, description: "The `process_id` of each node in an earlier response. No other process is vouched for"}
     confirm: {name: confirm, in: query, schema: {type: boolean, default: false}, description: "Without it, the response only describes the effect"}
     node: {name: name, in: path, required: true, schema: {type: string}, description: "Node name"}
     shard: {name: id, in: path, required: true, schema: {type: integer}, description: "Shard ID"}

@@ -36,6 +36,15 @@ func (f clientFlags) fetchStatus(ctx context.Context) (metadata.Status, error) {
 	return status, err
 }
 
+// selectRespondingURL moves the first URL that answers to the front, and returns its status.
+func (f *clientFlags) selectRespondingURL(ctx context.Context) (status metadata.Status, err error) {
+	err = f.tryURLs(ctx, func(node clientFlags) (err error) {
+		status, err = node.fetchStatus(ctx)
+		return err
+	})
+	return status, err
+}
+
 // formatList joins items, and abbreviates a long list.
 func formatList(items []string) string {
 	const maxItemCount = 12

@@ -105,7 +105,7 @@ func (f *clientFlags) changeMap(ctx context.Context, method, path string, form u
 
 // ignoreUnknownPath returns nil for the 404 with which release 0.5.0 answers a request for a precondition or a nonce.
 func ignoreUnknownPath(err error) error {
-	if failure, isResponse := errors.AsType[*responseError](err); isResponse && failure.status == http.StatusNotFound {
+	if hasStatus(err, http.StatusNotFound) {
 		return nil
 	}
 	return err

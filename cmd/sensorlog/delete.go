@@ -5,9 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
+
+const deletionPath = "/api/v1/delete"
 
 type deleteCommand struct {
 	clientFlags
@@ -50,16 +58,16 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	if hasLocalBounds != (c.TimeZone != "") {
 		return errors.New("--time-zone is required for a --start or --end without an offset, and applies to nothing else")
 	}
-	var preview deletionReply
-	if haveAllFailed := c.deferUnresponsiveURLs(ctx, probeReadiness); haveAllFailed && c.Confirm {
-		c.deferUnresponsiveURLs(ctx, probeMetadataGroup) // The shard without a leader may be irrelevant, so avoid a partitioned node.
-	}
-	if err := c.postWatched(ctx, "/api/v1/delete", form, c.Confirm, &preview); err != nil {
+	if c.Confirm {
+		result, err := c.confirmDeletion(ctx, form)
+		if err == nil {
+			fmt.Println(result.describeResult())
+		}
 		return err
 	}
-	if c.Confirm {
-		fmt.Println(preview.describeResult())
-		return nil
+	var preview deletionReply
+	if err := c.tryURLs(ctx, func(node clientFlags) error { return node.postWatched(ctx, deletionPath, form, &preview) }); err != nil {
+		return err
 	}
 	if preview.Preview == nil {
 		return errors.New("the node's reply has no counts")
@@ -73,4 +81,48 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		fmt.Printf("  and %d more\n", otherCount)
 	}
 	return errNotConfirmed
+}
+
+// confirmDeletion sends the deletion with a nonce, so that no shard deletes twice.
+// After an unknown outcome it returns only once the nonce has expired, so that no copy can remove a later write.
+func (c *deleteCommand) confirmDeletion(ctx context.Context, form url.Values) (result deletionReply, err error) {
+	var expiryTime time.Time
+	requestNonce := func(node clientFlags) error {
+		nonceForm := maps.Clone(form)
+		nonceForm.Del("confirm")
+		var issued struct{ Nonce string }
+		err := node.exchangeJSON(ctx, http.MethodPost, deletionPath+"/nonce", nonceForm, preparationTimeout, &issued)
+		if issued.Nonce != "" {
+			form.Set("nonce", issued.Nonce)
+			expiryTime = time.Now().Add(replica.NonceLifetime)
+		}
+		return ignoreUnknownPath(err)
+	}
+	if err := c.tryURLs(ctx, requestNonce); err != nil {
+		return result, err
+	}
+	isBound, needsRenewal := form.Has("nonce"), false
+	err = c.sendChange(ctx, isBound, func(node clientFlags) (err error) {
+		for range retention.MaxNonceAttempts {
+			if needsRenewal {
+				if err := requestNonce(node); err != nil {
+					return err
+				}
+			}
+			err = node.exchangeJSON(ctx, http.MethodPost, deletionPath, form, operationTimeout, &result)
+			failure, isResponse := errors.AsType[*responseError](err)
+			needsRenewal = isBound && isResponse && failure.isFromNode // The nonce may lack the shards that this node has not reached.
+			if !hasStatus(err, http.StatusPreconditionFailed) {
+				break
+			}
+		}
+		return err
+	})
+	if remaining := time.Until(expiryTime); errors.Is(err, errOutcomeUnknown) && remaining > 0 {
+		fmt.Fprintf(os.Stderr, "The deletion is not confirmed. Waiting %.0f s, after which it cannot remove a later write.\n", remaining.Seconds())
+		if sleep(ctx, remaining) != nil {
+			return result, fmt.Errorf("%w; it may remove writes until %s", err, expiryTime.Format(time.TimeOnly))
+		}
+	}
+	return result, err
 }

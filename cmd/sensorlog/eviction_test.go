@@ -2,13 +2,21 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"encoding/pem"
 	"fmt"
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/api/httpapi"
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/replication/transport/transporttest"
 )
 
 func TestEvictionIgnoresAMapFromBeforeTheRequest(t *testing.T) {
@@ -46,17 +54,47 @@ func TestEvictionIgnoresAMapFromBeforeTheRequest(t *testing.T) {
 	}
 }
 
-func TestWaitForMapVersionPassesOverAStaleURL(t *testing.T) {
+// The first node is cut off after it has learned of the request.
+func TestEvictionPassesOverAURLThatShowsNoProgress(t *testing.T) {
 	var flags clientFlags
-	for _, version := range []int{3, 7} {
-		flags.URL = append(flags.URL, startTestServer(t, func(response http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintf(response, `{"map_version":%d}`, version)
-		}))
+	for _, status := range []string{`{"map_version":7,"nodes":[{"name":"n5","state":"draining"}]}`, `{"map_version":9,"nodes":[{"name":"n5","state":"drained"}]}`} {
+		flags.URL = append(flags.URL, startTestServer(t, func(response http.ResponseWriter, _ *http.Request) { fmt.Fprint(response, status) }))
 	}
-	currentURL := flags.URL[1]
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	if status, err := flags.waitForMapVersion(ctx, 7); err != nil || status.MapVersion != 7 || flags.URL[0] != currentURL {
-		t.Errorf("actual version %d, error %v and URLs %v, expected version 7 with %s first", status.MapVersion, err, flags.URL, currentURL)
+	if err := (evictionFlags{nodeFlags{flags, "n5"}, true}).evict(ctx, "drain", metadata.NodeDrained); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRemovalIsFollowedWhenOtherAddressesAreUncertified(t *testing.T) {
+	listener, err := net.Listen("tcp", transporttest.ChooseAddress()) // The certificate has only 127.0.0.1.
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodes := []metadata.NodeStatus{{Name: "n1", State: metadata.NodeUp}, {Name: "n2", State: metadata.NodeUp, HTTPAddress: listener.Addr().String()}}
+	remaining := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(response).Encode(metadata.Status{Nodes: nodes[1:]}) // The client reports a failure.
+	})}}
+	remaining.StartTLS()
+	defer remaining.Close()
+	var isRemoved atomic.Bool
+	removed := httptest.NewTLSServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if isRemoved.Load() {
+			response.Header().Set(httpapi.RemovedNodeHeader, "n1")
+			response.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		isRemoved.Store(request.Method == http.MethodPost)
+		_ = json.NewEncoder(response).Encode(metadata.Status{Nodes: nodes}) // The client reports a failure.
+	}))
+	defer removed.Close()
+	flags := clientFlags{URL: []string{removed.URL}, CAFile: filepath.Join(t.TempDir(), "ca.pem")}
+	if err := os.WriteFile(flags.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: removed.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err = (&nodeRemoveCommand{evictionFlags{nodeFlags{flags, "n1"}, true}}).Run(t.Context())
+	if err != nil || !isRemoved.Load() {
+		t.Fatalf("actual error %v and a removal request: %t, expected a success after one", err, isRemoved.Load())
 	}
 }

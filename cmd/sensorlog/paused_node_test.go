@@ -3,19 +3,15 @@ package main
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/juniper-grid/sensorlog/internal/replication/transport/transporttest"
 )
 
 // startPausedAndRunningNodes returns flags that list the paused node first. It answers its first answerCount requests.
-// The counters hold each node's POST requests.
+// The counters hold each node's POST requests, except those for a nonce.
 func startPausedAndRunningNodes(t *testing.T, answerCount int32) (context.Context, clientFlags, *[2]atomic.Int32) {
 	t.Parallel()
 	var flags clientFlags
@@ -23,7 +19,7 @@ func startPausedAndRunningNodes(t *testing.T, answerCount int32) (context.Contex
 	var requestCount atomic.Int32
 	for index := range postCounts {
 		flags.URL = append(flags.URL, startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodPost {
+			if request.Method == http.MethodPost && request.URL.Path != deletionPath+"/nonce" {
 				postCounts[index].Add(1)
 			}
 			_, _ = io.Copy(io.Discard, request.Body) // The server notices a closed connection only after the body.
@@ -64,50 +60,6 @@ func TestDeletionIsNotSentToAPausedNode(t *testing.T) {
 	ctx, flags, postCounts := startPausedAndRunningNodes(t, 0)
 	if err := (&deleteCommand{clientFlags: flags, Confirm: true}).Run(ctx); err != nil || postCounts[0].Load() != 0 {
 		t.Errorf("actual %v after %d deletions on the paused node, expected a success after none", err, postCounts[0].Load())
-	}
-}
-
-// The paused node may apply its copy later, and remove what was written after a reported success.
-func TestDeletionOnANodeThatPausesIsNotRepeated(t *testing.T) {
-	ctx, flags, postCounts := startPausedAndRunningNodes(t, 1)
-	err := (&deleteCommand{clientFlags: flags, Confirm: true}).Run(ctx)
-	if err == nil || !strings.Contains(err.Error(), "outcome is unknown") || postCounts[1].Load() != 0 {
-		t.Errorf("actual %v after %d deletions on the second node, expected an unknown outcome after none", err, postCounts[1].Load())
-	}
-}
-
-func TestDeletionIsRepeatedOnlyIfItWasNotSent(t *testing.T) {
-	closed, err := net.Listen("tcp", transporttest.ChooseAddress())
-	if err != nil {
-		t.Fatal(err)
-	}
-	closed.Close()
-	failPosts := func(fail func(http.ResponseWriter)) string {
-		return startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodPost {
-				fail(response)
-			}
-			_, _ = io.WriteString(response, "{}") // The client reports a failure.
-		})
-	}
-	for name, test := range map[string]struct {
-		firstURL   string
-		isRepeated bool
-	}{
-		"proxy ends the request": {failPosts(func(response http.ResponseWriter) { response.WriteHeader(http.StatusBadGateway) }), false},
-		"connection breaks":      {failPosts(func(http.ResponseWriter) { panic(http.ErrAbortHandler) }), false},
-		"node is down":           {"http://" + closed.Addr().String(), true},
-		"node is not ready": {startTestServer(t, func(response http.ResponseWriter, _ *http.Request) {
-			response.WriteHeader(http.StatusServiceUnavailable)
-		}), true},
-	} {
-		var postCount atomic.Int32
-		secondURL := failPosts(func(http.ResponseWriter) { postCount.Add(1) })
-		err := (&deleteCommand{clientFlags: clientFlags{URL: []string{test.firstURL, secondURL}}, Confirm: true}).Run(t.Context())
-		isUnknown := err != nil && strings.Contains(err.Error(), "outcome is unknown")
-		if (postCount.Load() == 1) != test.isRepeated || (err == nil) != test.isRepeated || isUnknown == test.isRepeated {
-			t.Errorf("%s: actual %v after %d deletions on the second node, expected a repetition: %t", name, err, postCount.Load(), test.isRepeated)
-		}
 	}
 }
 

@@ -2,20 +2,12 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
-
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 )
 
 // urlProbe sends a read-only request to the only URL of flags. An error means that other URLs are preferable.
 type urlProbe func(ctx context.Context, flags clientFlags) error
-
-// probeHealth is the probe of a recovery, because no node is ready before it.
-func probeHealth(ctx context.Context, flags clientFlags) error {
-	return flags.callAdmin(ctx, http.MethodGet, "/health", statusTimeout, new(any))
-}
 
 func probeReadiness(ctx context.Context, flags clientFlags) error {
 	return flags.callAdmin(ctx, http.MethodGet, "/ready", statusTimeout, new(any))
@@ -24,17 +16,6 @@ func probeReadiness(ctx context.Context, flags clientFlags) error {
 // probeMetadataGroup lists the tokens, which is a linearizable read of the metadata group.
 func probeMetadataGroup(ctx context.Context, flags clientFlags) error {
 	return flags.callAdmin(ctx, http.MethodGet, tokensPath, statusTimeout, new(any))
-}
-
-// newReachabilityProbe returns a probe that fails at a node that cannot reach the node nodeName.
-func newReachabilityProbe(nodeName string) urlProbe {
-	return func(ctx context.Context, flags clientFlags) error {
-		status, err := flags.fetchStatus(ctx)
-		if err == nil && !slices.ContainsFunc(status.Nodes, func(node metadata.NodeStatus) bool { return node.Name == nodeName && node.IsReachable }) {
-			return fmt.Errorf("node %q is unreachable from %s", nodeName, flags.URL[0])
-		}
-		return err
-	}
 }
 
 // selectURL returns the flags of a probe of baseURL.

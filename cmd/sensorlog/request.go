@@ -87,11 +87,17 @@ func takeDelimitedBody(response *http.Response) (io.ReadCloser, error) {
 type responseError struct {
 	message string
 	status  int
+	header  http.Header
 	// isFromNode is false for a proxy's response. isRejected means that the request had no effect.
 	isFromNode, isRejected bool
 }
 
 func (e *responseError) Error() string { return e.message }
+
+func hasStatus(err error, status int) bool {
+	failure, isResponse := errors.AsType[*responseError](err)
+	return isResponse && failure.status == status
+}
 
 // isRefusal reports whether err is a response that every node would give.
 func isRefusal(err error) bool {
@@ -108,7 +114,7 @@ func readFailure(response *http.Response) error {
 		failure.Message = fmt.Sprintf("%s: %.100q", response.Status, strings.TrimSpace(string(body)))
 	}
 	return &responseError{
-		message: response.Request.URL.Host + ": " + failure.Message, status: response.StatusCode, isFromNode: isFromNode,
+		message: response.Request.URL.Host + ": " + failure.Message, status: response.StatusCode, header: response.Header, isFromNode: isFromNode,
 		isRejected: failure.Outcome == "rejected" || strings.HasPrefix(failure.Message, "nothing was changed:"),
 	}
 }

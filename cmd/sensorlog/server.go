@@ -108,6 +108,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	}
 	if errors.Is(err, metadata.ErrRemoved) {
 		config.Logger.Info(err.Error())
+		server.ReportRemoval(ctx, c.Name)
 		err = nil
 	}
 	config.Logger.Info("stopping")

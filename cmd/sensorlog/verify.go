@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -24,7 +25,10 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if c.Concurrency < 1 {
 		return fmt.Errorf("--concurrency is %d, expected at least 1", c.Concurrency)
 	}
-	c.deferUnresponsiveURLs(ctx, probeReadiness)
+	// No node is ready while a shard lacks a leader, and the other shards can be verified all the same.
+	_ = c.tryURLs(ctx, func(node clientFlags) error {
+		return node.callAdmin(ctx, http.MethodGet, "/ready", statusTimeout, new(any))
+	})
 	if len(c.Shard) == 0 {
 		status, err := c.fetchStatus(ctx)
 		if err != nil {
@@ -49,7 +53,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 			urlMutex.Lock()
 			flags := c.clientFlags
 			urlMutex.Unlock()
-			if err := flags.postWatched(ctx, fmt.Sprintf("/api/v1/shards/%d/verify", shard), nil, false, &results[index]); err != nil {
+			if err := flags.postWatched(ctx, fmt.Sprintf("/api/v1/shards/%d/verify", shard), nil, &results[index]); err != nil {
 				results[index].Replicas = []metadata.ReplicaDigest{{Node: "any replica", Error: err.Error()}}
 			}
 			if c.Verbose || hasDifferentDigests(results[index]) {

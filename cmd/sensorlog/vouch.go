@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 )
@@ -45,21 +47,29 @@ func (c *nodeVouchCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *nodeVouchCommand) requestVouch(ctx context.Context) (metadata.VouchAllResult, error) {
-	var result metadata.VouchAllResult
-	action := fmt.Sprintf("vouch?confirm=%t", c.Confirm)
-	flags := c.clientFlags
-	if c.Confirm && c.All {
-		flags = c.prepareChange(ctx, probeHealth)
-	} else if c.Confirm {
-		flags = c.prepareChange(ctx, probeHealth, newReachabilityProbe(c.Node))
+// requestVouch lists the waiting replicas. With --confirm, it then vouches for the listed processes only, so that
+// a delayed request cannot vouch for a later start of a node, on another disk.
+func (c *nodeVouchCommand) requestVouch(ctx context.Context) (result metadata.VouchAllResult, err error) {
+	form := url.Values{}
+	send := func(node clientFlags) error {
+		if c.All {
+			result = metadata.VouchAllResult{}
+			return node.exchangeJSON(ctx, http.MethodPost, "/api/v1/vouch", form, operationTimeout, &result)
+		}
+		result.Nodes = []metadata.VouchResult{{Node: c.Node}}
+		return node.exchangeJSON(ctx, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(c.Node)+"/vouch", form, operationTimeout, &result.Nodes[0])
 	}
-	if c.All {
-		err := flags.callAdmin(ctx, http.MethodPost, "/api/v1/"+action, operationTimeout, &result)
+	if err := c.tryURLs(ctx, send); err != nil || !c.Confirm || len(result.Nodes) == 0 {
 		return result, err
 	}
-	result.Nodes = []metadata.VouchResult{{Node: c.Node}}
-	err := nodeFlags{flags, c.Node}.post(ctx, action, &result.Nodes[0])
+	form.Set("confirm", "true")
+	isBound := !slices.ContainsFunc(result.Nodes, func(node metadata.VouchResult) bool { return node.ProcessID == "" })
+	if isBound {
+		for _, node := range result.Nodes {
+			form.Add("process_id", node.ProcessID)
+		}
+	}
+	err = c.sendChange(ctx, isBound, send)
 	return result, err
 }
 

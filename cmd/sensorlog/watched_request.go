@@ -110,9 +110,8 @@ func (b *watchedBody) Close() error {
 	return b.ReadCloser.Close()
 }
 
-// postWatched decodes the reply to an operation without a deadline into result. form may be nil. isFinal is that of clientFlags.
-func (f clientFlags) postWatched(ctx context.Context, path string, form url.Values, isFinal bool, result any) error {
-	f.isFinal = isFinal
+// postWatched decodes the reply to an operation without a deadline into result. form may be nil.
+func (f clientFlags) postWatched(ctx context.Context, path string, form url.Values, result any) error {
 	body, err := f.sendWatchedRequest(ctx, http.MethodPost, path, form, 0, newRequestWatch(maxOperationTime))
 	if err != nil {
 		return err

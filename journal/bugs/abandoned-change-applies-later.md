@@ -64,3 +64,5 @@ Only a condition in the request would protect later changes: the expected versio
 A deadline in the request would depend on the client's clock, and would not cover a command that is interrupted before it.
 
 The README's entry was removed with the fix of the repetition, although this part still held, and has been restored.
+
+[Preconditions and nonces](../admin-changes.md) have since replaced the probes and the rule against repeating a change.

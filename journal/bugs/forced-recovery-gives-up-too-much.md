@@ -58,6 +58,6 @@ Refusing every confirmation without a listing is complete, and was built, but br
 
 **Cost.** A bare `--confirm` on a survivor that has restarted beside dead peers asks for a listing. The survivor reads its files once more before the other copies are deleted.
 
-**Still open.** A node that was paused or cut off during the listing sees exactly what it sees when its peers die and nobody lists, where a bare `--confirm` must work (`TestKnownIssueConfirmationMissesTheListingOfACutOffNode`).
+**Left open, until [a plan became required](../admin-changes.md).** A node that was paused or cut off during the listing sees exactly what it sees when its peers die and nobody lists, where a bare `--confirm` must work (`TestKnownIssueConfirmationMissesTheListingOfACutOffNode`).
 The request, the node's disk and every message that it has received are equal in the two runs, so any rule gives both the same answer. Refusing after a detected pause would refuse the run without a listing too, and misses a partition.
 Repeating a slow check for the confirmation was rejected: the first `--confirm` of every large shard would fail. Damage in that window is found before the other copies are deleted, and they are kept.

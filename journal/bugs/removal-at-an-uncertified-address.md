@@ -1,6 +1,6 @@
 # `node remove` exits with 1 after removing the node in its URL
 
-**Found by** an independent model's test of the operator's tools, with TLS, a token and certificates for host names. **Open.**
+**Found by** an independent model's test of the operator's tools, with TLS, a token and certificates for host names.
 
 **Cause.** When the removed node exits, the command follows the progress at the other nodes' advertised IP addresses, which their certificates lack.
 
@@ -8,4 +8,4 @@
 
 **Change.** The error now says that the request has succeeded, and how to check its progress. A second URL avoids it.
 
-**Test.** `TestKnownIssueRemovalCannotBeFollowedAtAnUncertifiedAddress`.
+**Fix.** The removed node reports its removal for 2 s before it exits, so the command needs no other node: `TestRemovalIsFollowedWhenOtherAddressesAreUncertified`.

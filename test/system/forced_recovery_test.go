@@ -164,10 +164,65 @@ func TestRestartedSoleVoterChecksItsFilesBeforeOtherReplicasAreDeleted(t *testin
 // requireUnlistedConfirmationIsRefused uses the HTTP API, as a machine does that has not stored the listing.
 func requireUnlistedConfirmationIsRefused(t *testing.T, node *harness.Node) {
 	t.Helper()
-	response, err := http.Post(node.URL+"/api/v1/force-recovery?confirm=true", "", nil)
+	requirePostStatus(t, node, "/api/v1/force-recovery?confirm=true", http.StatusConflict, "needs the parameter listing")
+}
+
+func requirePostStatus(t *testing.T, node *harness.Node, target string, expectedStatus int, expectedText string) {
+	t.Helper()
+	response, err := http.Post(node.URL+target, "", nil)
 	requireNoError(t, err)
 	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusConflict || !strings.Contains(string(body), "may hold a different listing") {
-		t.Fatalf("%s answered %d %s, expected a refusal", node.Name, response.StatusCode, body)
+	body, _ := io.ReadAll(response.Body)
+	if response.StatusCode != expectedStatus || !strings.Contains(string(body), expectedText) {
+		t.Fatalf("%s answered %d %s, expected %d and %q", node.Name, response.StatusCode, body, expectedStatus, expectedText)
 	}
+}
+
+// The lagging node is paused while the survivor lists, and has heard from it before. A listing with --plan leaves nothing in the cache directory.
+func TestConfirmationOnAnotherMachineNeedsThePlan(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 1})
+	survivor, lagging := cluster.Nodes[0], cluster.Nodes[2]
+	lagging.Pause()
+	writeUntilAcknowledged(cluster, survivor, "first", formatFleetLines(1))
+	cluster.Nodes[1].WipeDisk()
+	plan := filepath.Join(t.TempDir(), "plan")
+	cluster.WaitUntil("the listing names both groups", func() error {
+		if output, _ := survivor.Run("node", "force-recovery", "--plan", plan); strings.Count(output, "keeps the log of "+survivor.Name) != 2 {
+			return fmt.Errorf("the output is:\n%s", output)
+		}
+		return nil
+	})
+	survivor.Kill()
+	lagging.Resume()
+	waitForStatusText(cluster, lagging, "1/3 nodes up", "force-recovery")
+	requireUnlistedConfirmationIsRefused(t, lagging)
+	requireRefusal(t, lagging, "would also give up", "node", "force-recovery", "--plan", plan, "--confirm")
+	requireRefusal(t, lagging, "had no plan", "node", "force-recovery", "--confirm")
+	survivor.Start()
+	requireFleetValueOnAllNodes(cluster, 1)
+}
+
+// The same two nodes are down again, after the cluster has worked in between.
+func TestPlanOfAnEarlierOutageIsRefused(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 1})
+	survivor := cluster.Nodes[0]
+	plan := filepath.Join(t.TempDir(), "plan")
+	for value := range 2 {
+		cluster.StartStoppedNodes()
+		writeUntilAcknowledged(cluster, survivor, fmt.Sprint(value), formatFleetLines(value))
+		cluster.WaitUntilCaughtUp()
+		for _, node := range cluster.Others(survivor) {
+			node.Kill()
+		}
+		waitForListing(cluster, survivor, 2)
+		if value == 0 {
+			requireRefusal(t, survivor, "--confirm", "node", "force-recovery", "--plan", plan)
+		}
+	}
+	requireRefusal(t, survivor, "difference from the listing", "node", "force-recovery", "--plan", plan, "--confirm")
+	requireRefusal(t, survivor, "--confirm", "node", "force-recovery", "--plan", plan)
+	requireCommand(t, survivor, "node", "force-recovery", "--plan", plan, "--confirm")
+	requireFleetValueOnAllNodes(cluster, 1)
 }

@@ -219,6 +219,7 @@ func (s *schedule) loseMajority(first *harness.Node) {
 	second.WipeDisk()
 	time.Sleep(1500 * time.Millisecond) // A group whose leader has not stepped down yet is not recovered.
 	s.cluster.WaitUntil("the forced recovery succeeds", func() error {
+		_, _ = survivor.Run("node", "force-recovery") // A listing exits with an error.
 		if _, err := survivor.Run("node", "force-recovery", "--confirm"); err != nil {
 			return err
 		}

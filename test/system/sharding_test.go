@@ -240,7 +240,10 @@ func TestForcedRecoveryRebuildsTheDirectory(t *testing.T) {
 	cluster.ResetConnections()
 	cluster.Heal()
 	cluster.WaitUntil("the survivor leads every group", func() error {
-		requireCommand(t, survivor, "node", "force-recovery", "--confirm")
+		_, _ = survivor.Run("node", "force-recovery") // A listing exits with an error.
+		if _, err := survivor.Run("node", "force-recovery", "--confirm"); err != nil {
+			return err
+		}
 		return survivor.CheckReady()
 	})
 	writeUntilAcknowledged(cluster, survivor, "lost", lost)

@@ -32,7 +32,7 @@ func (a *accessControl) attachAuditLogger(request *http.Request) *http.Request {
 
 // isAudited reports whether an admin request, whose form is parsed, may change the cluster.
 func isAudited(request *http.Request) bool {
-	isPreview := request.URL.Path == "/api/v1/delete" && request.Form.Get("confirm") != "true"
+	isPreview := strings.HasPrefix(request.URL.Path, "/api/v1/delete") && request.Form.Get("confirm") != "true"
 	isShardRead := strings.HasPrefix(request.URL.Path, "/api/v1/shards/") // A backup or a verification.
 	return request.Method != http.MethodGet && !isPreview && !isShardRead
 }
@@ -48,6 +48,7 @@ func serveAudited(response http.ResponseWriter, request *http.Request, handler h
 	for _, name := range credentialParameters {
 		delete(parameters, name)
 	}
+	delete(parameters, "nonce") // It has about 30 bytes per shard, and says nothing about the change.
 	var pairs []string
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		for _, value := range parameters[name] {

@@ -46,12 +46,12 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *se
 			writeResult(response, map[string]any{"state": state, "map_version": agent.Map().Version}, err)
 		})
 	}
-	routes.addNative("POST /api/v1/nodes/{name}/vouch", roleAdmin, []string{"confirm"}, func(response http.ResponseWriter, request *http.Request) {
-		result, err := agent.Vouch(request.Context(), request.PathValue("name"), request.FormValue("confirm") == "true")
+	routes.addNative("POST /api/v1/nodes/{name}/vouch", roleAdmin, []string{"process_id", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
+		result, err := agent.Vouch(request.Context(), request.PathValue("name"), request.FormValue("confirm") == "true", request.Form["process_id"])
 		writeResult(response, result, err)
 	})
-	routes.addNative("POST /api/v1/vouch", roleAdmin, []string{"confirm"}, func(response http.ResponseWriter, request *http.Request) {
-		result, err := agent.VouchAll(request.Context(), request.FormValue("confirm") == "true")
+	routes.addNative("POST /api/v1/vouch", roleAdmin, []string{"process_id", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
+		result, err := agent.VouchAll(request.Context(), request.FormValue("confirm") == "true", request.Form["process_id"])
 		writeResult(response, result, err)
 	})
 	routes.addNative("POST /api/v1/force-recovery", roleAdmin, []string{"confirm", "listing"}, func(response http.ResponseWriter, request *http.Request) {

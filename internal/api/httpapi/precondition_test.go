@@ -147,3 +147,38 @@ func TestChangeWithoutPreconditionAppliesInTheOrderOfArrival(t *testing.T) {
 		f.requireReadingsPeriod(period)
 	}
 }
+
+func TestDelayedCopyOfADeletionKeepsALaterWrite(t *testing.T) {
+	f := newAdminFixture(t)
+	const parameters = "?match[]=power&start=now-1h"
+	writeReading := func() {
+		response := httptest.NewRecorder()
+		f.handler.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/write", strings.NewReader("meter,turbine=t1 power=1")))
+		if response.Code != http.StatusNoContent {
+			t.Fatalf("the write has status %d: %s", response.Code, response.Body)
+		}
+	}
+	requireReadingCount := func(expected float64) {
+		t.Helper()
+		if reply := f.requireResponse(http.StatusOK, "POST /api/v1/delete"+parameters); reply["numeric_reading_count"] != expected {
+			t.Fatalf("the preview is %v, expected %v readings", reply, expected)
+		}
+	}
+	fetchNonce := func(previous string) string {
+		return "&nonce=" + f.requireResponse(http.StatusOK, "POST /api/v1/delete/nonce"+parameters+previous)["nonce"].(string)
+	}
+	writeReading()
+	requireReadingCount(1)
+	nonce := fetchNonce("")
+	f.requireResponse(http.StatusBadRequest, "POST /api/v1/delete?match[]=power&confirm=true"+nonce)
+	f.requireResponse(http.StatusBadRequest, "POST /api/v1/delete"+parameters+"&confirm=true&nonce=invalid")
+	f.requireResponse(http.StatusOK, "POST /api/v1/delete"+parameters+"&confirm=true"+nonce)
+	requireReadingCount(0)
+	writeReading()
+	for _, repeated := range []string{nonce, fetchNonce(nonce)} {
+		f.requireResponse(http.StatusOK, "POST /api/v1/delete"+parameters+"&confirm=true"+repeated)
+		requireReadingCount(1)
+	}
+	f.requireResponse(http.StatusOK, "POST /api/v1/delete"+parameters+"&confirm=true")
+	requireReadingCount(0)
+}

@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -30,21 +32,39 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service) {
 		status, err := service.Update(request.Context(), change, isConfirmed)
 		writeResult(response, status, err)
 	})
-	routes.addNative("POST /api/v1/delete", roleAdmin, []string{"match[]", "start", "end", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/delete", roleAdmin, []string{"match[]", "start", "end", "nonce", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters := newReadParameters(request)
 		isConfirmed := parameters.parseConfirmation()
-		deletion := parameters.parseDeletion()
+		deletion, nonce := parameters.parseDeletion()
 		if parameters.err != nil {
 			writeQueryError(response, parameters.err)
 			return
 		}
-		result, err := runDeletion(request.Context(), service, deletion, isConfirmed)
-		if err != nil {
-			writeQueryError(response, err)
+		result, err := runDeletion(request.Context(), service, deletion, nonce, isConfirmed)
+		writeDeletionResult(response, result, err)
+	})
+	routes.addNative("POST /api/v1/delete/nonce", roleAdmin, []string{"match[]", "start", "end", "nonce"}, func(response http.ResponseWriter, request *http.Request) {
+		parameters := newReadParameters(request)
+		parameters.refuseEmptyValues()
+		deletion, previous := parameters.parseDeletion()
+		if parameters.err != nil {
+			writeQueryError(response, parameters.err)
 			return
 		}
-		writeJSON(response, http.StatusOK, result)
+		nonce, err := service.IssueNonce(deletion, previous)
+		writeDeletionResult(response, map[string]string{"nonce": nonce.String()}, err)
 	})
+}
+
+func writeDeletionResult(response http.ResponseWriter, result any, err error) {
+	switch {
+	case errors.Is(err, retention.ErrStaleNonce):
+		writeError(response, http.StatusPreconditionFailed, "stale_nonce", err.Error())
+	case err != nil:
+		writeQueryError(response, err)
+	default:
+		writeJSON(response, http.StatusOK, result)
+	}
 }
 
 // deletionResult has the counts of the data that matched just before the deletion.
@@ -55,7 +75,7 @@ type deletionResult struct {
 }
 
 // runDeletion applies a confirmed deletion even if counting fails: it may be what relieves an overloaded cluster.
-func runDeletion(ctx context.Context, service *retention.Service, deletion retention.Deletion, isConfirmed bool) (deletionResult, error) {
+func runDeletion(ctx context.Context, service *retention.Service, deletion retention.Deletion, nonce *retention.Nonce, isConfirmed bool) (deletionResult, error) {
 	if !isConfirmed {
 		preview, err := service.PreviewDeletion(ctx, deletion)
 		return deletionResult{Preview: &preview}, err
@@ -70,28 +90,39 @@ func runDeletion(ctx context.Context, service *retention.Service, deletion reten
 	if err != nil {
 		result = deletionResult{Applied: true, Warning: "the deleted data could not be counted: " + err.Error()}
 	}
-	return result, service.Delete(deletion)
+	return result, service.Delete(ctx, deletion, nonce)
 }
 
 // parseDeletion refuses an edge outside the range of timestamps. A query takes that for no bound, but it is usually in another unit.
-func (p *readParameters) parseDeletion() retention.Deletion {
+func (p *readParameters) parseDeletion() (deletion retention.Deletion, nonce *retention.Nonce) {
 	for _, name := range []string{"start", "end"} {
 		if edge, isGiven := p.parseTime(name); isGiven && !time.Unix(0, edge.UnixNano()).Equal(edge) {
 			p.fail("%s %.50q is outside the years 1678 to 2262; a number means Unix seconds, and an omitted edge is unbounded", name, p.get(name))
 		}
 	}
-	return retention.Deletion{Selectors: p.form["match[]"], Range: p.parseRequest().Range}
+	if p.form.Has("nonce") {
+		var err error
+		if nonce, err = retention.ParseNonce(p.get("nonce")); err != nil {
+			p.fail("%v", err)
+		}
+	}
+	text := url.Values{"match[]": p.form["match[]"], "start": p.form["start"], "end": p.form["end"]}.Encode()
+	return retention.Deletion{Selectors: p.form["match[]"], Range: p.parseRequest().Range, Parameters: text}, nonce
 }
 
-// parseConfirmation returns the parameter confirm. It refuses empty parameters,
-// because ignoring one could remove more data than was meant.
+// parseConfirmation returns the parameter confirm, after refuseEmptyValues.
 func (p *readParameters) parseConfirmation() bool {
+	p.refuseEmptyValues()
+	return p.get("confirm") == "true"
+}
+
+// refuseEmptyValues fails for an empty parameter, because ignoring one could remove more data than was meant.
+func (p *readParameters) refuseEmptyValues() {
 	for name, values := range p.form {
 		if slices.Contains(values, "") {
 			p.fail("%s is empty, expected a value or no such parameter", name)
 		}
 	}
-	return p.get("confirm") == "true"
 }
 
 // parsePeriod returns nil if the parameter is missing.

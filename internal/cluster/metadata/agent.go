@@ -95,9 +95,6 @@ type Agent struct {
 	// reservedEpoch is the greatest with which an operator has tried to recover the metadata group.
 	reservedEpoch atomic.Uint32
 	announcedMap  atomic.Pointer[announcedMap]
-	preview       atomic.Pointer[recoveryPreview]
-	// contacts has a key for each node that this process has heard from.
-	contacts sync.Map
 
 	// mutex serializes changes of the identity, the map and the peer addresses.
 	mutex sync.Mutex
@@ -129,16 +126,14 @@ type Agent struct {
 	// isInitialized is set once NewAgent has set all fields. Peers reach checkPeer before that.
 	isInitialized atomic.Bool
 
-	helloProcedure    *procedure[helloRequest, helloReply]
-	joinProcedure     *procedure[joinRequest, []byte]
-	pushProcedure     *procedure[pushRequest, struct{}]
-	reportProcedure   *procedure[struct{}, *nodeReport]
-	updateProcedure   *procedure[updateRequest, updateReply]
-	refreshProcedure  *procedure[uint64, []byte]
-	reserveProcedure  *procedure[uint32, struct{}]
-	previewProcedure  *procedure[*recoveryPreview, *recoveryPreview]
-	contactsProcedure *procedure[[]topology.NodeID, []topology.NodeID]
-	replicaProcedure  *procedure[replicaRequest, replicaReply]
+	helloProcedure   *procedure[helloRequest, helloReply]
+	joinProcedure    *procedure[joinRequest, []byte]
+	pushProcedure    *procedure[pushRequest, struct{}]
+	reportProcedure  *procedure[struct{}, *nodeReport]
+	updateProcedure  *procedure[updateRequest, updateReply]
+	refreshProcedure *procedure[uint64, []byte]
+	reserveProcedure *procedure[uint32, struct{}]
+	replicaProcedure *procedure[replicaRequest, replicaReply]
 }
 
 // NewAgent loads the data directory's identity, if it has one, and serves peers' calls.
@@ -174,7 +169,6 @@ func NewAgent(config Config) (*Agent, error) {
 	if err := a.loadDiskID(); err != nil {
 		return nil, err
 	}
-	a.loadPreview()
 	open := config.Transport.HandleOpen
 	member := config.Transport.Handle
 	a.helloProcedure = newProcedure(a, open, "/cluster/v1/hello", a.handleHello)
@@ -184,8 +178,6 @@ func NewAgent(config Config) (*Agent, error) {
 	a.updateProcedure = newProcedure(a, member, "/cluster/v1/update", a.handleUpdate)
 	a.refreshProcedure = newProcedure(a, member, "/cluster/v1/refresh", a.handleRefresh)
 	a.reserveProcedure = newProcedure(a, member, "/cluster/v1/reserve", a.handleReserve)
-	a.previewProcedure = newProcedure(a, member, "/cluster/v1/preview", a.handlePreview)
-	a.contactsProcedure = newProcedure(a, member, "/cluster/v1/contacts", a.handleContacts)
 	a.replicaProcedure = newProcedure(a, member, "/cluster/v1/replica", a.handleReplica)
 	for _, register := range a.registrations {
 		register()
@@ -244,7 +236,6 @@ func (a *Agent) Run(ctx context.Context) error {
 	goroutines.Go(func() { a.saver.retryFailedSaves(ctx) })
 	goroutines.Go(func() { failure <- a.registerLocation(ctx) })
 	goroutines.Go(func() { a.reclaimAddress(ctx) })
-	goroutines.Go(func() { a.inheritPreview(ctx) })
 	goroutines.Go(func() { a.runControllers(ctx) })
 	goroutines.Go(func() { a.stopWhenStale(ctx) })
 	select {

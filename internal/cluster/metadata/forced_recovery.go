@@ -3,13 +3,10 @@ package metadata
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -17,7 +14,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
-	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 const (
@@ -25,186 +21,30 @@ const (
 	epochRecordKey = "shard_epoch"
 	// epochStepDivisor limits the random step between two reserved epochs to that fraction of the unused ones.
 	epochStepDivisor = 64
-	// previewFileName holds the node's recoveryPreview.
-	previewFileName = "recovery-listing"
 	// probeTimeout bounds the survivor's test of its disk, and leaves the rest of operationTimeout for the recovery.
 	probeTimeout = 3 * time.Second
 	// verifyTimeout and repairTimeout bound the waits for a replica to check and repair its files. Their sum is below operationTimeout.
 	verifyTimeout = 4 * time.Second
 	repairTimeout = 5 * time.Second
-	// listingRemedy ends the refusal of a confirmation.
-	listingRemedy = "run the command without confirmation, check its listing, and confirm that"
 )
 
-// recoveryPreview holds what an operator was last shown.
-type recoveryPreview struct {
-	// Recoveries is nil from a node that knows only GivenUpNodes.
-	Recoveries []ForcedRecovery `json:"recoveries"`
-	// GivenUpNodes holds, by shard, the nodes whose data the recovery would lose. It is sent for those nodes.
-	GivenUpNodes map[string][]string `json:"given_up_nodes,omitempty"`
-	// IsConsumed marks the preview that replaces a confirmed one, and limits nothing. One that lists no shard permits nothing.
-	IsConsumed bool `json:"is_consumed,omitempty"`
-	// Age is set in a reply. Time is by the clock of the node that stores the preview.
-	Age  time.Duration `json:"age"`
-	Time time.Time     `json:"time,omitzero"`
-}
-
-func newRecoveryPreview(recoveries []ForcedRecovery) *recoveryPreview {
-	preview := &recoveryPreview{Recoveries: append([]ForcedRecovery{}, recoveries...), GivenUpNodes: map[string][]string{}}
-	for _, recovery := range recoveries {
-		preview.GivenUpNodes[recovery.Shard] = recovery.listGivenUpNodes()
-	}
-	return preview
-}
-
-func (r *ForcedRecovery) listGivenUpNodes() []string {
-	if r.discardedNode != "" {
-		return append(slices.Clip(r.LostNodes), r.discardedNode)
-	}
-	return r.LostNodes
-}
-
-// exchangePreviews gives next, unless it is nil, to nodes, because the
-// confirmation may reach any of them. It returns the latest preview that they have, or nil.
-func (a *Agent) exchangePreviews(ctx context.Context, nodes []topology.NodeID, next *recoveryPreview) *recoveryPreview {
-	previews := make([]*recoveryPreview, len(nodes))
-	forEachConcurrently(nodes, func(index int, node topology.NodeID) {
-		previews[index], _ = a.previewProcedure.call(ctx, node, callTimeout, next) // The other nodes have it too.
-	})
-	previews = slices.DeleteFunc(previews, func(preview *recoveryPreview) bool { return preview == nil || preview.Recoveries == nil })
-	if len(previews) == 0 {
-		return nil
-	}
-	return slices.MinFunc(previews, func(left, right *recoveryPreview) int { return cmp.Compare(left.Age, right.Age) })
-}
-
-// inheritPreview takes the preview from a few other nodes, since this one may have started after the listing.
-func (a *Agent) inheritPreview(ctx context.Context) {
-	previous := a.preview.Load()
-	nodes := a.Map().listNodeIDs()
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	if preview := a.exchangePreviews(ctx, nodes[:min(len(nodes), peerSampleSize)], nil); preview != nil {
-		preview.Time = time.Now().Add(-preview.Age)
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		if a.preview.Load() == previous && (previous == nil || previous.Time.Before(preview.Time)) {
-			a.storePreviewLocked(preview)
-		}
-	}
-}
-
-func (a *Agent) storePreviewLocked(preview *recoveryPreview) {
-	a.preview.Store(preview)
-	encoded, _ := json.Marshal(preview) // Every field can be encoded.
-	a.saver.save(previewFileName, encoded)
-}
-
-// loadPreview reads the stored preview. One that cannot be read permits nothing.
-func (a *Agent) loadPreview() {
-	encoded, err := vfs.ReadFile(a.config.FS, filepath.Join(a.config.Directory, previewFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return
-	}
-	preview := &recoveryPreview{}
-	if err != nil || json.Unmarshal(encoded, preview) != nil {
-		preview = newRecoveryPreview(nil)
-	}
-	a.preview.Store(preview)
-}
-
-// handlePreview stores next, or else returns the stored preview.
-func (a *Agent) handlePreview(ctx context.Context, next *recoveryPreview) (reply *recoveryPreview, err error) {
-	if next == nil {
-		if stored := a.preview.Load(); stored != nil {
-			reply = new(*stored)
-			reply.Age = time.Since(stored.Time).Abs()
-		}
-		return reply, nil
-	}
-	stored := *next
-	stored.Time = time.Now()
-	if stored.Recoveries == nil {
-		stored.Recoveries = []ForcedRecovery{}
-		stored.IsConsumed = len(stored.GivenUpNodes) == 0
-	}
-	a.mutex.Lock()
-	a.storePreviewLocked(&stored)
-	a.mutex.Unlock()
-	return nil, a.saver.flush(ctx)
-}
-
-// checkRecoveries refuses recoveries that give up anything which p has not shown. It accepts a nil receiver.
-func (p *recoveryPreview) checkRecoveries(recoveries []ForcedRecovery) error {
-	if p == nil || p.IsConsumed {
-		return nil
-	}
-	for _, recovery := range recoveries {
-		if recovery.Node == "" { // The shard is left as it is.
-			continue
-		}
-		difference := "was not named"
-		if index := slices.IndexFunc(p.Recoveries, func(listed ForcedRecovery) bool { return listed.Shard == recovery.Shard }); index >= 0 {
-			difference = recovery.describeFurtherLoss(p.Recoveries[index])
-		}
-		if givenUp, isListed := p.GivenUpNodes[recovery.Shard]; difference == "" && isListed && recovery.discardedNode != "" && !slices.Contains(givenUp, recovery.discardedNode) {
-			difference = "would discard the newer log of " + recovery.discardedNode
-		}
-		if difference != "" {
-			return refusef("nothing was changed, because of a difference from the last listing: shard %s %s; %s", recovery.Shard, difference, listingRemedy)
-		}
-	}
-	return nil
-}
-
-// describeFurtherLoss says what r gives up and listed does not, or returns "".
-func (r *ForcedRecovery) describeFurtherLoss(listed ForcedRecovery) string {
-	removeNames := func(names, removed []string) []string {
-		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(removed, name) })
-	}
-	lostNodes := removeNames(r.LostNodes, listed.LostNodes)
-	rebuiltNodes := removeNames(r.RebuiltNodes, slices.Concat(listed.LostNodes, listed.RebuiltNodes))
-	switch {
-	case len(lostNodes) > 0:
-		return fmt.Sprintf("would also give up %v", lostNodes)
-	case r.Node != listed.Node || r.LastIndex < listed.LastIndex:
-		return fmt.Sprintf("would keep the log of %s through index %d", r.Node, r.LastIndex)
-	case r.DiscardedLastIndex != 0 && r.DiscardedLastIndex != listed.DiscardedLastIndex:
-		return fmt.Sprintf("would discard a newer log through index %d", r.DiscardedLastIndex)
-	case r.IsDamaged && !listed.IsDamaged:
-		return "would keep a replica that has damaged files"
-	case len(rebuiltNodes) > 0:
-		return fmt.Sprintf("would also delete the replicas on %v", rebuiltNodes)
-	}
-	return ""
-}
-
-// ForceRecovery restarts each group that has lost its majority from its best
-// reachable replica. Unless isConfirmed, it only says what it would do. Otherwise it gives up no more
-// than the nodes' latest listing, if they have one, nor than the caller's listing, unless that is nil.
-func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []ForcedRecovery) (ForcedRecoveryResult, error) {
+// ForceRecovery restarts each group that has lost its majority from its best reachable replica. Unless isConfirmed, it only
+// says what it would do. Otherwise it gives up no more than plan, the Shards of an earlier result, which may be nil.
+func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, plan []ForcedRecovery) (ForcedRecoveryResult, error) {
 	observed, verifying, err := a.observeForRecovery(ctx)
 	if err != nil {
 		return ForcedRecoveryResult{}, err
 	}
-	reachable := slices.Collect(maps.Keys(observed.reports))
 	result := observed.buildRecoveryResult()
 	result.Applied = isConfirmed
 	if len(result.Shards) == 0 && result.DiskRefusal != "" {
 		return ForcedRecoveryResult{}, refusef("nothing was changed: %s", result.DiskRefusal)
 	}
 	if !isConfirmed {
-		a.exchangePreviews(ctx, reachable, newRecoveryPreview(result.Shards))
 		return result, nil
 	}
-	callersPreview := &recoveryPreview{Recoveries: listing, IsConsumed: listing == nil}
-	storedPreview := a.exchangePreviews(ctx, reachable, nil)
-	if err := cmp.Or(callersPreview.checkRecoveries(result.Shards), storedPreview.checkRecoveries(result.Shards)); err != nil {
+	if err := result.checkPlan(plan); err != nil {
 		return ForcedRecoveryResult{}, err
-	}
-	if listing == nil && (storedPreview == nil || storedPreview.IsConsumed) {
-		if err := a.checkUnlistedRecoveries(ctx, result.Shards, observed); err != nil {
-			return ForcedRecoveryResult{}, err
-		}
 	}
 	for _, recovery := range result.Shards {
 		if verifying[shardReplica{recovery.group.Shard, recovery.survivor}] {
@@ -212,11 +52,7 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []F
 				recovery.Node, recovery.Shard)
 		}
 	}
-	err = a.applyForcedRecoveries(ctx, result.Shards, observed)
-	if err == nil && result.IsComplete() {
-		a.exchangePreviews(ctx, reachable, &recoveryPreview{Recoveries: []ForcedRecovery{}, IsConsumed: true})
-	}
-	return result, err
+	return result, a.applyForcedRecoveries(ctx, result.Shards, observed)
 }
 
 // observeForRecovery observes all nodes. Where a recovery has a choice of replicas, they first check their files and repair
@@ -358,7 +194,7 @@ func (a *Agent) forceReplica(ctx context.Context, recovery ForcedRecovery, epoch
 		"lost_nodes", recovery.LostNodes, "rebuilt_nodes", recovery.RebuiltNodes)
 	node := recovery.survivor.Node()
 	request := replicaRequest{
-		Operation: operationForceRecovery, Replica: recovery.survivor, LastIndex: recovery.LastIndex,
+		Operation: operationForceRecovery, Replica: recovery.survivor, LastIndex: recovery.LastIndex, PlannedTerm: recovery.Term,
 		ReportedMembers: recovery.reportedMembers, NewestLogEnd: recovery.newestLogEnd,
 		// With the time, the terms of two recoveries differ and ascend even if their epochs are equal.
 		Term: consensus.NewEpochTerm(epoch, uint64(time.Now().UnixMilli()/10)),
@@ -391,6 +227,10 @@ func (a *Agent) handleForceRecovery(ctx context.Context, group *Group, request r
 	}
 	if epoch := consensus.EpochOf(status.Term); request.Term != 0 && epoch >= consensus.EpochOf(request.Term) {
 		return refusef("another forced recovery has started epoch %d meanwhile", epoch)
+	}
+	// Another copy of the request may have recovered the shard, with a lower epoch.
+	if request.PlannedTerm != 0 && request.LastIndex > 0 && status.Term != request.PlannedTerm {
+		return refusef("the replica is in term %d by now, expected term %d; %s", status.Term, request.PlannedTerm, listingRemedy)
 	}
 	// A recovery that is canceled for its disk leaves the replica counted as lost.
 	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)

@@ -1,16 +1,13 @@
 package metadata
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // observeFounders gives the founders n1, n2 and so on their replicas of shard 0. The other nodes do not answer.
@@ -89,61 +86,6 @@ func TestShardThatAwaitsOnlyTheMetadataGroupGetsNoForcedRecovery(t *testing.T) {
 	}
 }
 
-func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
-	listed := []ForcedRecovery{
-		{Shard: "0", Node: "n3", LastIndex: 7, LostNodes: []string{"n1"}, RebuiltNodes: []string{"n2"}},
-		{Shard: "1", LostNodes: []string{"n1", "n2", "n3"}},
-	}
-	machines := newTestMachines(t, 3)
-	startAll(machines)
-	requireOneCluster(t, machines)
-	nodes := machines[0].agent.Map().listNodeIDs()
-	requireRefusal := func(expected string, change func(*ForcedRecovery)) {
-		t.Helper()
-		planned := slices.Clone(listed)
-		change(&planned[0])
-		err := machines[1].agent.exchangePreviews(t.Context(), nodes, nil).checkRecoveries(planned)
-		if isRefusal(err) != (expected != "") || !strings.Contains(fmt.Sprint(err), expected) {
-			t.Errorf("%+v: error %v, expected refusal %q", planned[0], err, expected)
-		}
-	}
-	requireRefusal("", func(*ForcedRecovery) {})
-	machines[0].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(listed))
-	machines[0].stop() // The node that has served the listing.
-	if err := machines[1].disk.DeleteFile("/data/" + previewFileName); err != nil {
-		t.Fatal(err)
-	}
-	machines[2].open()
-	machines[1].open() // The node that serves the confirmation has missed the listing.
-	requireRefusal("give up [n2]", func(r *ForcedRecovery) { r.LostNodes = []string{"n1", "n2"} })
-	machines[1].agent.inheritPreview(t.Context())
-	machines[1].agent.awaitSavedMap(t.Context())
-	machines[2].stop()
-	machines[1].open()
-	for expected, change := range map[string]func(*ForcedRecovery){
-		"":                            func(r *ForcedRecovery) { r.LostNodes, r.RebuiltNodes = nil, []string{"n1", "n2"} },
-		"give up [n2]":                func(r *ForcedRecovery) { r.LostNodes = []string{"n1", "n2"} },
-		"discard a newer log":         func(r *ForcedRecovery) { r.DiscardedLastIndex, r.discardedNode = 9, "n1" },
-		"log of n3 through index 6":   func(r *ForcedRecovery) { r.LastIndex = 6 },
-		"log of n2":                   func(r *ForcedRecovery) { r.Node = "n2" },
-		"damaged files":               func(r *ForcedRecovery) { r.IsDamaged = true },
-		"delete the replicas on [n4]": func(r *ForcedRecovery) { r.RebuiltNodes = []string{"n4"} },
-		"shard 1 would keep the log":  func(r *ForcedRecovery) { r.Shard = "1" },
-		"shard 2 was not named":       func(r *ForcedRecovery) { r.Shard = "2" },
-	} {
-		requireRefusal(expected, change)
-	}
-	listed[0].DiscardedLastIndex = 9
-	listed[0].discardedNode = "n2"
-	machines[1].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(listed))
-	requireRefusal("", func(*ForcedRecovery) {})
-	requireRefusal("discard the newer log of n4", func(r *ForcedRecovery) { r.discardedNode = "n4" })
-	machines[1].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(nil))
-	requireRefusal("shard 0 was not named", func(*ForcedRecovery) {})
-	machines[1].agent.exchangePreviews(t.Context(), nodes, &recoveryPreview{Recoveries: []ForcedRecovery{}, IsConsumed: true})
-	requireRefusal("", func(*ForcedRecovery) {})
-}
-
 // An attempt has created a replica for a shard that had none, and was canceled.
 func TestForcedRecoveryReplacesTheEmptyReplicaOfAnEarlierAttempt(t *testing.T) {
 	orphan := replicaReport{ID: topology.NewReplicaID(2, 7), IsRecovering: true, HasLostData: true}
@@ -200,28 +142,4 @@ func TestForcedRecoveryCoversAMetadataVoterOnAnotherHost(t *testing.T) {
 			t.Errorf("with vouch refusal %q: plan %q, expected %q", refusal, actual, expected)
 		}
 	}
-}
-
-// n3 was cut off while n1 served a listing that keeps n1's log. Then n1 dies, and n3 gets a confirmation without that listing.
-func TestKnownIssueConfirmationMissesTheListingOfACutOffNode(t *testing.T) {
-	machines := newTestMachines(t, 3)
-	startAll(machines)
-	requireOneCluster(t, machines)
-	lister, cutOff := machines[0].agent, machines[2].agent
-	observed := newObservation(cutOff.Map(), map[topology.NodeID]*nodeReport{cutOff.NodeID(): {}})
-	planned := []ForcedRecovery{{Shard: "0", Node: "n3", LostNodes: []string{"n1", "n2"}}}
-	if err := cutOff.checkUnlistedRecoveries(t.Context(), planned, observed); !isRefusal(err) {
-		t.Fatalf("before any contact the confirmation gave error %v, expected a refusal", err)
-	}
-	cutOff.exchangeHello(t.Context(), machines[0].config.Self.PeerAddress)
-	listed := []ForcedRecovery{{Shard: "0", Node: "n1", LostNodes: []string{"n2", "n3"}}}
-	lister.exchangePreviews(t.Context(), []topology.NodeID{lister.NodeID()}, newRecoveryPreview(listed))
-	machines[0].stop()
-	machines[1].stop()
-	var result error
-	if cutOff.exchangePreviews(t.Context(), cutOff.Map().listNodeIDs(), nil).checkRecoveries(planned) == nil &&
-		cutOff.checkUnlistedRecoveries(t.Context(), planned, observed) == nil {
-		result = errors.New("the confirmation gives up n1, which the listing keeps")
-	}
-	knownissue.ExpectFailure(t, result)
 }

@@ -117,7 +117,8 @@ func TestDamagedFormerReplicaDisplacesNoIntactOne(t *testing.T) {
 			t.Errorf("%s: the files of %v are checked, expected those of n3 if and only if another replica has data", name, checked)
 		}
 		plan := planForcedRecovery(observed)[0]
-		actual := fmt.Sprintf("keeps %s, discards %v through %d", plan.Node, plan.listGivenUpNodes(), plan.DiscardedLastIndex)
+		givenUp := slices.DeleteFunc(append(plan.LostNodes, plan.DiscardedNode), func(name string) bool { return name == "" })
+		actual := fmt.Sprintf("keeps %s, discards %v through %d", plan.Node, givenUp, plan.DiscardedLastIndex)
 		if actual != test.expected || plan.IsDamaged != slices.Contains(test.damaged, plan.survivor.Node()) || len(plan.RebuiltNodes) != 2 {
 			t.Errorf("%s: the plan %+v %s, expected that it %s", name, plan, actual, test.expected)
 		}

@@ -52,6 +52,10 @@ type replicaRequest struct {
 	// A forced recovery starts in Term, if the replica's log reaches LastIndex. Releases before 0.5.0 ignore both.
 	Term      topology.Term     `json:"term,omitempty"`
 	LastIndex topology.LogIndex `json:"last_index,omitempty"`
+	// PlannedTerm, unless zero, is the term in which the replica must still be for a forced recovery.
+	PlannedTerm topology.Term `json:"planned_term,omitempty"`
+	// ProcessID, unless empty, names the only process that may carry out a vouch.
+	ProcessID string `json:"process_id,omitempty"`
 	// ReportedMembers have reported for the plan of a forced recovery, and NewestLogEnd is the newest end of their logs.
 	ReportedMembers []topology.ReplicaID `json:"reported_members,omitempty"`
 	NewestLogEnd    consensus.Position   `json:"newest_log_end,omitzero"`
@@ -129,6 +133,9 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 		}
 		err = engine.DropReplica(ctx, shard, request.Replica, group.Epoch)
 	case operationVouch:
+		if request.ProcessID != "" && request.ProcessID != a.nonce {
+			return reply, refusef("%s", reasonRestarted)
+		}
 		err = engine.Vouch(ctx, shard)
 	case operationRepair:
 		reply.IsVerifying, err = a.handleRepair(ctx, shard)

@@ -18,6 +18,9 @@ type ForcedRecovery struct {
 	// of the shard's nodes is reachable, and the shard is then left as it is.
 	Node      string            `json:"node"`
 	LastIndex topology.LogIndex `json:"last_index"`
+	// Term is that of the kept replica. Every election and recovery raises it, and so ends the validity of a listing.
+	// It is a string in JSON, because tools that parse numbers as float64 would round it.
+	Term topology.Term `json:"term,string"`
 	// IsDamaged means that the kept replica has damaged files, and no other can replace it.
 	IsDamaged bool `json:"is_damaged,omitempty"`
 	// LostNodes hold the replicas that are given up, with whatever only they have.
@@ -26,6 +29,7 @@ type ForcedRecovery struct {
 	RebuiltNodes []string `json:"rebuilt_nodes,omitempty"`
 	// DiscardedLastIndex is set if one of those has a newer log than Node, but is damaged or cannot write.
 	DiscardedLastIndex topology.LogIndex `json:"discarded_last_index,omitempty"`
+	DiscardedNode      string            `json:"discarded_node,omitempty"`
 
 	group    *Group
 	survivor topology.ReplicaID
@@ -33,8 +37,6 @@ type ForcedRecovery struct {
 	isAbsent bool
 	// emptyOrphan is a replica that an earlier attempt has created on that node, and that is in the way of a new one.
 	emptyOrphan topology.ReplicaID
-	// discardedNode has the log that ends at DiscardedLastIndex.
-	discardedNode string
 	// reportedMembers and newestLogEnd are the values of those fields of replicaRequest.
 	reportedMembers []topology.ReplicaID
 	newestLogEnd    consensus.Position
@@ -45,6 +47,8 @@ type ForcedRecoveryResult struct {
 	ClusterID string           `json:"cluster_id"`
 	Shards    []ForcedRecovery `json:"shards"`
 	Applied   bool             `json:"applied"`
+	// IsPlanOptional means that a confirmation needs no earlier listing.
+	IsPlanOptional bool `json:"is_plan_optional,omitempty"`
 	// ReachableLostNodes are those of the shards' LostNodes that have answered. Their given-up replicas are fenced and deleted,
 	// and their others may be the only copies, so their data directories must be kept.
 	ReachableLostNodes []string `json:"reachable_lost_nodes,omitempty"`
@@ -61,11 +65,12 @@ func (s *observation) buildRecoveryResult() ForcedRecoveryResult {
 			result.ReachableLostNodes = append(result.ReachableLostNodes, node.Name)
 		}
 	}
+	result.IsPlanOptional = s.isPlanOptional(result.Shards)
 	result.DiskRefusal = s.buildStatus().describeDiskRefusal(result.Shards)
 	return result
 }
 
-// IsComplete reports whether shards were recovered, and none was left. The listing then limits no further confirmation.
+// IsComplete reports whether shards were recovered, and none was left.
 func (r ForcedRecoveryResult) IsComplete() bool {
 	return r.Applied && len(r.Shards) > 0 && !slices.ContainsFunc(r.Shards, func(recovery ForcedRecovery) bool { return recovery.Node == "" })
 }
@@ -129,6 +134,9 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		observed.recordDiscardedLog(&recovery, kept, newest)
 		if isRolledBack || recovery.LastIndex == 0 || recovery.survivor == group.Move.Add {
 			observed.preferFormerReplica(&recovery, kept)
+		}
+		if survivor := observed.findReplica(group.Shard, recovery.survivor); survivor != nil {
+			recovery.Term = survivor.Term
 		}
 		recoveries = append(recoveries, recovery)
 	}
@@ -199,10 +207,10 @@ func (s *observation) rankReplica(report *replicaReport) int {
 // recordDiscardedLog makes recovery list the log of newest if that is newer than the log of kept, and otherwise none. Both may be nil.
 func (s *observation) recordDiscardedLog(recovery *ForcedRecovery, kept, newest *replicaReport) {
 	recovery.DiscardedLastIndex = 0
-	recovery.discardedNode = ""
+	recovery.DiscardedNode = ""
 	if kept != newest && kept.logEnd().IsOlderThan(newest.logEnd()) {
 		recovery.DiscardedLastIndex = newest.LastIndex
-		recovery.discardedNode = s.clusterMap.nodeName(newest.ID.Node())
+		recovery.DiscardedNode = s.clusterMap.nodeName(newest.ID.Node())
 	}
 }
 

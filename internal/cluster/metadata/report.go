@@ -34,6 +34,8 @@ type nodeReport struct {
 	RouteEpochs replica.Epochs `json:"route_epochs,omitzero"`
 	// CoreCount is zero from a version that does not report it.
 	CoreCount int `json:"core_count,omitempty"`
+	// ProcessID differs after each start of the node. It is empty from release 0.5.0.
+	ProcessID string `json:"process_id,omitempty"`
 	// SupportedFormat is the node's topology.NewestFormat.
 	SupportedFormat topology.FormatVersion `json:"supported_format,omitempty"`
 }
@@ -99,6 +101,7 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	// After an error the node reports no free space, and so receives no replica.
 	freeBytes, err := a.config.FS.FreeBytes(a.config.Directory)
 	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes, CoreCount: admission.CountCores()}
+	report.ProcessID = a.nonce
 	report.SupportedFormat = topology.NewestFormat
 	report.RouteEpochs = engine.FindRouteEpochs()
 	report.RouteEpochs.Raise(topology.MetadataShard, a.reservedEpoch.Load())

@@ -105,7 +105,6 @@ func (a *Agent) meetPeerLocked(peer Node, other ancestry, isPeerStale bool) bool
 		return false
 	}
 	if isSameSide {
-		a.recordContact(peer.ID)
 		delete(a.staleNodes, peer.PeerAddress)
 		a.learnAddressLocked(peer)
 	}
@@ -143,7 +142,6 @@ func (a *Agent) checkPeer(ctx context.Context, caller transport.Caller, path str
 	if !a.isInitialized.Load() {
 		return errors.New("this node is still loading its identity")
 	}
-	a.recordContact(caller.Node)
 	if path == a.pushProcedure.path || path == a.reportProcedure.path {
 		return nil
 	}

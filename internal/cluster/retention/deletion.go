@@ -1,23 +1,32 @@
 package retention
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
-const maxExampleCount = 10
+const (
+	maxExampleCount = 10
+	// MaxNonceAttempts bounds the nonces that one deletion uses while leaders change.
+	MaxNonceAttempts = 3
+)
 
 // Deletion names the readings within Range of the series that match any of the Prometheus selectors.
 type Deletion struct {
 	Selectors []string
 	Range     row.TimeRange
+	// Parameters is the text of the request, to which a Nonce is bound. Unlike Range, it is equal in all copies of a request with a relative time.
+	Parameters string
 }
 
 // Preview describes what a Deletion would remove.
@@ -28,8 +37,8 @@ type Preview struct {
 	Examples            []string `json:"examples"`
 }
 
-// prepareDeletion returns the query for the readings of deletion. Its errors wrap query.ErrInvalid.
-func (s *Service) prepareDeletion(deletion Deletion) (query.Request, error) {
+// prepareDeletion returns the query for the readings of deletion. nonce may be nil. Its errors wrap query.ErrInvalid.
+func (s *Service) prepareDeletion(deletion Deletion, nonce *Nonce) (query.Request, error) {
 	selectors, err := query.ParseSelectors(deletion.Selectors)
 	if err != nil {
 		return query.Request{}, err
@@ -37,12 +46,12 @@ func (s *Service) prepareDeletion(deletion Deletion) (query.Request, error) {
 	if err := s.current.Load().Floors.CheckDeletion(deletion.Range); err != nil {
 		return query.Request{}, fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}
-	return query.Request{Selectors: selectors, Range: deletion.Range, MaxSeries: math.MaxInt32}, nil
+	return query.Request{Selectors: selectors, Range: deletion.Range, MaxSeries: math.MaxInt32}, s.checkNonce(deletion, nonce)
 }
 
 // PreviewDeletion counts the data of deletion, and changes nothing.
 func (s *Service) PreviewDeletion(ctx context.Context, deletion Deletion) (Preview, error) {
-	request, err := s.prepareDeletion(deletion)
+	request, err := s.prepareDeletion(deletion, nil)
 	if err != nil {
 		return Preview{}, err
 	}
@@ -69,9 +78,33 @@ func (s *Service) PreviewDeletion(ctx context.Context, deletion Deletion) (Previ
 	return preview, err
 }
 
-// Delete returns nil once every shard that may hold a matching series has committed deletion.
-func (s *Service) Delete(deletion Deletion) error {
-	request, err := s.prepareDeletion(deletion)
+// Delete returns nil once every shard that may hold a matching series has committed deletion. If nonce is nil,
+// it issues and renews one itself, for as long as ctx shows that the client is waiting.
+func (s *Service) Delete(ctx context.Context, deletion Deletion, nonce *Nonce) (err error) {
+	if nonce != nil {
+		return s.applyDeletion(deletion, nonce)
+	}
+	for range MaxNonceAttempts {
+		var issueErr error
+		nonce, issueErr = s.IssueNonce(deletion, nonce)
+		// A client that has disconnected before the issue must not lose what it has written since.
+		if issueErr = cmp.Or(issueErr, ctx.Err()); issueErr != nil {
+			err = cmp.Or(err, issueErr)
+			break
+		}
+		if err = s.applyDeletion(deletion, nonce); !errors.Is(err, ErrStaleNonce) {
+			break
+		}
+	}
+	if errors.Is(err, ErrStaleNonce) { // The client has no nonce to renew.
+		return errors.New(err.Error())
+	}
+	return err
+}
+
+// applyDeletion takes a nil nonce only in a cluster that supports none.
+func (s *Service) applyDeletion(deletion Deletion, nonce *Nonce) error {
+	request, err := s.prepareDeletion(deletion, nonce)
 	if err != nil {
 		return err
 	}
@@ -79,7 +112,17 @@ func (s *Service) Delete(deletion Deletion) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}
-	err = s.writeCommand(s.config.Queries.ListCurrentShards(request), command)
+	shards := nonce.addShards(s.config.Queries.ListCurrentShards(request))
+	var failed []replica.Part
+	if nonce == nil {
+		failed = s.writeParts(buildParts(shards, command), writeTimeout)
+	} else {
+		failed = s.writeWithNonce(shards, command, nonce)
+	}
+	err = describeFailures(failed, len(shards))
+	if err != nil && !slices.ContainsFunc(failed, func(part replica.Part) bool { return part.Reason != replica.StaleNonceReason }) {
+		err = fmt.Errorf("%d of %d shards have not deleted: %w", len(failed), len(shards), ErrStaleNonce)
+	}
 	s.config.Logger.Info("deletion", "selectors", deletion.Selectors, "min_timestamp", deletion.Range.Min, "max_timestamp", deletion.Range.Max, "error", err)
 	if err != nil {
 		return fmt.Errorf("the deletion may be incomplete, so repeat it: %w", err)

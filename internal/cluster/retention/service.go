@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -323,24 +324,31 @@ func (s *Service) listShards() []topology.ShardID {
 
 // writeCommand returns nil once every shard has committed command.
 func (s *Service) writeCommand(shards []topology.ShardID, command []byte) error {
-	if len(shards) == 0 {
-		return nil
-	}
+	return describeFailures(s.writeParts(buildParts(shards, command), writeTimeout), len(shards))
+}
+
+func buildParts(shards []topology.ShardID, command []byte) []replica.Part {
 	parts := make([]replica.Part, len(shards))
 	for index, shard := range shards {
 		parts[index] = replica.Part{Shard: shard, Command: command}
 	}
-	s.config.Engine.Write(parts, time.Now().Add(writeTimeout), false)
-	var failed []replica.Part
-	for _, part := range parts {
-		if part.Outcome != replica.Committed {
-			failed = append(failed, part)
-		}
+	return parts
+}
+
+// writeParts returns the parts that are not known to be committed within timeout.
+func (s *Service) writeParts(parts []replica.Part, timeout time.Duration) []replica.Part {
+	if len(parts) > 0 {
+		s.config.Engine.Write(parts, time.Now().Add(timeout), false)
 	}
-	if len(failed) > 0 {
-		return fmt.Errorf("%d of %d shards have not confirmed, among them shard %d (%s). "+
-			"If `sensorlog status` shows a full disk, first remove files other than sensorlog's, or enlarge it",
-			len(failed), len(parts), failed[0].Shard, failed[0].Reason)
+	return slices.DeleteFunc(slices.Clone(parts), func(part replica.Part) bool { return part.Outcome == replica.Committed })
+}
+
+// describeFailures returns nil if failed is empty.
+func describeFailures(failed []replica.Part, shardCount int) error {
+	if len(failed) == 0 {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%d of %d shards have not confirmed, among them shard %d (%s). "+
+		"If `sensorlog status` shows a full disk, first remove files other than sensorlog's, or enlarge it",
+		len(failed), shardCount, failed[0].Shard, failed[0].Reason)
 }

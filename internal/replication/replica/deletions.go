@@ -7,7 +7,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
-	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
@@ -28,13 +27,14 @@ type deletionQueue struct {
 	pendingDrops series.Set
 	// barrierIndex must be applied before the next pass.
 	barrierIndex topology.LogIndex
+	history      deletionHistory
 }
 
 // deletionResolver runs the passes of the queued deletions of all groups.
 type deletionResolver struct {
 	*groupSet
-	// appendCommand is proposalHandler.appendCommand.
-	appendCommand func(*group, *proposal, row.BatchHeader)
+	// appendDeletion is proposalHandler.appendDeletion.
+	appendDeletion func(*group, *proposal)
 	// isResolvingDeletion is set while the first pass of any deletion runs.
 	isResolvingDeletion bool
 }
@@ -113,7 +113,7 @@ func (r *deletionResolver) runDeletionPass(g *group, first *queuedDeletion) {
 		default:
 			q.removeFirst()
 			first.data = slices.Concat(first.data[:RequestIDBytes], first.deletion.Command())
-			r.appendCommand(g, &first.proposal, row.BatchHeader{})
+			r.appendDeletion(g, &first.proposal)
 			q.pendingDrops = first.deletion.DroppedSeries()
 			q.barrierIndex = g.core.LastIndex()
 		}

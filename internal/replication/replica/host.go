@@ -65,6 +65,8 @@ type HostOptions struct {
 	OpenConcurrency int
 	// MaxBatchDelay limits how long a write waits for concurrent ones, to share frames and syncs with them. Zero never waits.
 	MaxBatchDelay time.Duration
+	// ReadClock ends each DeletionNonce. It must be monotonic and, unlike the ticks, continue while the process is paused.
+	ReadClock func() time.Duration
 
 	// ObserveEntry, if set, sees every entry that is applied. The simulation checks them.
 	ObserveEntry func(shard topology.ShardID, index topology.LogIndex, entry *consensus.Entry)
@@ -127,7 +129,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	h.proposals = &proposalHandler{
 		groupSet: set, maintenance: h.maintenance, persistence: h.persistence, seriesMemory: h.seriesMemory, deletions: h.deletions, advanceGroup: h.advanceGroup,
 	}
-	h.deletions.appendCommand = h.proposals.appendCommand
+	h.deletions.appendDeletion = h.proposals.appendDeletion
 	h.health = &leaderHealth{groupSet: set, maintenance: h.maintenance, persistence: h.persistence, lagTicks: map[topology.NodeID]uint64{}}
 	h.leadership = &leadership{groupSet: set, persistence: h.persistence, health: h.health}
 	h.lifecycle = &lifecycle{groupSet: set, persistence: h.persistence, sender: h.sender, proposals: h.proposals}

@@ -30,6 +30,8 @@ type proposal struct {
 	shard  topology.ShardID
 	// data is the request ID followed by the command.
 	data []byte
+	// nonce is set for a deletion that has one. data then starts with the deletion's ID.
+	nonce *DeletionNonce
 	// checkedThrough is the last index of the segments that a disk lookup has searched.
 	checkedThrough topology.LogIndex
 	// isPartialOnDisk means that a disk lookup has found the batch, with omitted rows.
@@ -108,6 +110,10 @@ func (h *proposalHandler) handleProposal(p *proposal) {
 
 // handleCommand requires that g is the ready leader of p.Term.
 func (h *proposalHandler) handleCommand(g *group, p *proposal) {
+	if isNonceCommand(p.data[RequestIDBytes:]) {
+		h.handleNonceCommand(g, p)
+		return
+	}
 	if p.IsResend {
 		isAnswered := h.answerResend(g, p)
 		if isAnswered {
@@ -137,14 +143,12 @@ func (h *proposalHandler) answerWaiter(g *group, w *waiter, outcome Outcome, det
 
 // answerResend looks for an earlier attempt in the log, and reports whether it has dealt with p.
 func (h *proposalHandler) answerResend(g *group, p *proposal) bool {
-	after := min(max(p.SearchAfter, g.core.Base().Index), g.core.LastIndex())
-	for i, entry := range g.core.Entries(after) {
-		if entry.Kind == consensus.EntryCommand && binary.LittleEndian.Uint64(entry.Data) == p.RequestID && !isMalformedBatch(entry.Data[RequestIDBytes:]) {
-			h.answerDuplicate(g, p, after+topology.LogIndex(i)+1)
-			return true
-		}
+	index, isComplete := g.findRequest(p.RequestID, p.SearchAfter)
+	if index != 0 {
+		h.answerDuplicate(g, p, index)
+		return true
 	}
-	if after <= p.SearchAfter {
+	if isComplete {
 		return false
 	}
 	if header, _, err := row.ParseBatch(p.data[RequestIDBytes:]); err == nil && header.HasID {
@@ -152,6 +156,17 @@ func (h *proposalHandler) answerResend(g *group, p *proposal) bool {
 	}
 	h.answer(g, p, frame.Compacted, nil)
 	return true
+}
+
+// findRequest returns the index after searchAfter of the entry with requestID, or zero and whether none of those entries is compacted.
+func (g *group) findRequest(requestID uint64, searchAfter topology.LogIndex) (index topology.LogIndex, isComplete bool) {
+	after := min(max(searchAfter, g.core.Base().Index), g.core.LastIndex())
+	for i, entry := range g.core.Entries(after) {
+		if entry.Kind == consensus.EntryCommand && binary.LittleEndian.Uint64(entry.Data) == requestID && !isMalformedBatch(entry.Data[RequestIDBytes:]) {
+			return after + topology.LogIndex(i) + 1, true
+		}
+	}
+	return 0, after <= searchAfter
 }
 
 // isMalformedBatch reports whether stores skip command, so that its presence in the log confirms no write.

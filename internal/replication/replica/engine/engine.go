@@ -134,7 +134,8 @@ func Start(config Config) (*Engine, error) {
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
 		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		WorkerCount: min(max(admission.CountCores()/2, minWorkerCount), maxWorkerCount), MaxBatchDelay: config.MaxBatchDelay, OpenConcurrency: openConcurrency,
-		WAL: wal.Options{FileBytes: walFileBytes}, Shared: e.shared, Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger,
+		ReadClock: e.clock.now,
+		WAL:       wal.Options{FileBytes: walFileBytes}, Shared: e.shared, Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger,
 	}, (*engineEnvironment)(e))
 	e.host = host
 	e.isStopped = err != nil

@@ -1,0 +1,63 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+)
+
+// listingRemedy ends the refusal of a confirmation.
+const listingRemedy = "run the command without confirmation, check its listing, and confirm that"
+
+// checkPlan refuses r if it gives up anything that plan, the Shards of an earlier listing, does not show. A nil plan shows nothing.
+// The comparison is by subset, so that the plan can complete a recovery that has failed for some shards.
+func (r ForcedRecoveryResult) checkPlan(plan []ForcedRecovery) error {
+	if plan == nil && r.IsPlanOptional {
+		return nil
+	}
+	for _, recovery := range r.Shards {
+		if recovery.Node == "" { // The shard is left as it is.
+			continue
+		}
+		if plan == nil {
+			return refusef("nothing was changed: the recovery may give up data that still exists, so it needs the parameter listing; %s", listingRemedy)
+		}
+		difference := "was not named"
+		if index := slices.IndexFunc(plan, func(listed ForcedRecovery) bool { return listed.Shard == recovery.Shard }); index >= 0 {
+			difference = recovery.describeDifference(plan[index])
+		}
+		if difference != "" {
+			return refusef("nothing was changed, because of a difference from the listing: shard %s %s; %s", recovery.Shard, difference, listingRemedy)
+		}
+	}
+	return nil
+}
+
+// describeDifference says what r gives up and listed does not, or why listed is outdated, or returns "".
+func (r *ForcedRecovery) describeDifference(listed ForcedRecovery) string {
+	removeNames := func(names, removed []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(removed, name) })
+	}
+	lostNodes := removeNames(r.LostNodes, listed.LostNodes)
+	rebuiltNodes := removeNames(r.RebuiltNodes, slices.Concat(listed.LostNodes, listed.RebuiltNodes))
+	switch {
+	case len(lostNodes) > 0:
+		return fmt.Sprintf("would also give up %v", lostNodes)
+	case r.Node != listed.Node || r.LastIndex != listed.LastIndex:
+		return fmt.Sprintf("would keep the log of %s through index %d", r.Node, r.LastIndex)
+	case r.DiscardedLastIndex != 0 && (r.DiscardedLastIndex != listed.DiscardedLastIndex || r.DiscardedNode != listed.DiscardedNode):
+		return fmt.Sprintf("would discard the newer log of %s through index %d", r.DiscardedNode, r.DiscardedLastIndex)
+	case r.IsDamaged && !listed.IsDamaged:
+		return "would keep a replica that has damaged files"
+	case len(rebuiltNodes) > 0:
+		return fmt.Sprintf("would also delete the replicas on %v", rebuiltNodes)
+	case r.Term != listed.Term && r.LastIndex > 0:
+		return fmt.Sprintf("is in term %d and was listed in term %d, so the listing is outdated or from release 0.5.0", r.Term, listed.Term)
+	}
+	return ""
+}
+
+// isPlanOptional reports whether recoveries give up no data that may still exist, so that no listing can have shown a smaller loss.
+func (s *observation) isPlanOptional(recoveries []ForcedRecovery) bool {
+	hasUnreachableNode := slices.ContainsFunc(s.clusterMap.Nodes, func(node Node) bool { return s.reports[node.ID] == nil })
+	return !hasUnreachableNode && !slices.ContainsFunc(recoveries, func(r ForcedRecovery) bool { return r.IsDamaged || r.DiscardedLastIndex != 0 })
+}
