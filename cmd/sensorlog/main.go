@@ -45,8 +45,6 @@ type clientFlags struct {
 
 	// onUnresponsive, unless nil, receives each URL at which a request has timed out or was canceled.
 	onUnresponsive func(baseURL string)
-	// isFinal forbids a repetition on the next node after an attempt of unknown outcome, which may still take effect.
-	isFinal bool
 }
 
 func newParser(options ...kong.Option) *kong.Kong {

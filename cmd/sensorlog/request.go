@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 )
 
@@ -33,9 +31,7 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 	client := &http.Client{Transport: transport, Timeout: timeout}
 	var failures error
 	for _, baseURL := range f.URL {
-		var isSent atomic.Bool
-		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isSent.Store(true) }}
-		request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, strings.TrimSuffix(baseURL, "/")+path, strings.NewReader(form.Encode()))
+		request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(baseURL, "/")+path, strings.NewReader(form.Encode()))
 		if err != nil {
 			return nil, err
 		}
@@ -61,9 +57,7 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 		if f.onUnresponsive != nil && (errors.Is(err, errNodeUnresponsive) || isTimeout(err) || ctx.Err() != nil) {
 			f.onUnresponsive(baseURL)
 		}
-		if f.isFinal && isSent.Load() && mayTakeEffect(err) {
-			return nil, fmt.Errorf("%w; the outcome is unknown, because that node may still apply the request", failures)
-		} else if ctx.Err() != nil {
+		if ctx.Err() != nil {
 			break
 		}
 	}
