@@ -215,3 +215,20 @@ func TestDeletionsAndImportsApplyInTheirOrder(t *testing.T) {
 	f.runCommand(arguments...)
 	requirePowerValues(f, "[1.5 2.5]")
 }
+
+// Each stored reading is the last of its series, and one that aggregates skip or that a default range omits.
+func TestUnusualStoredReadingsAreConflicts(t *testing.T) {
+	f := startFixture(t)
+	const header = "__name__,turbine,timestamp,value,type\n"
+	keys := []string{"stale,t1,1700000000000000000,", "text,t1,1700000000000000000,", "first,t1,-9223372036854775808,", "last,t1,9223372036854775807,"}
+	stored := header
+	for index, value := range []string{"NaN(0x7ff0000000000002),float", ",string", "1,float", "1,float"} {
+		stored += keys[index] + value + "\n"
+	}
+	f.writeFile("stored.csv", stored)
+	f.runCommand("import", "--precision", "ns", "stored.csv")
+	for _, key := range keys {
+		f.writeFile("other.csv", header+key+"2,float\n")
+		f.requireFailure("other values for 1 readings", "import", "--precision", "ns", "other.csv")
+	}
+}

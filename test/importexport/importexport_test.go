@@ -193,6 +193,7 @@ func TestExportImportsBackExactly(t *testing.T) {
 			t.Errorf("%s: output %q, expected the size of the file (stat error: %v)", name, output, err)
 		}
 		f.runCommand("import", "--add-tag", "copy="+name, name)
+		f.requireOutput("Wrote 0 readings", "import", name)
 		if actual := describe(fmt.Sprintf("{copy=%q}", name)); !slices.Equal(actual, expected) {
 			t.Errorf("%s: actual\n%s\nexpected\n%s", name, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
 		}
