@@ -19,6 +19,7 @@ import (
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/tools/importer"
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 type importCommand struct {
@@ -32,7 +33,7 @@ type importCommand struct {
 	Restart        bool          `env:"-" help:"Start anew instead of resuming an interrupted import."`
 	StateDirectory string        `type:"path" placeholder:"DIR" help:"Directory for the state of imports (default: in the user's cache directory)."`
 	Timeout        time.Duration `default:"5m" help:"Time to retry one batch or read before giving up."`
-	importer.Options
+	reader.Options
 }
 
 func (*importCommand) Help() string {
@@ -85,7 +86,7 @@ func (c *importCommand) Run(ctx context.Context, parsed *kong.Context) (err erro
 				err = errors.Join(err, file.commit(false))
 			}
 		}()
-		config.OnRejected = func(finding importer.Finding) { fmt.Fprintln(output, finding) }
+		config.OnRejected = func(finding reader.Finding) { fmt.Fprintln(output, finding) }
 	}
 	var bar *progressbar.ProgressBar
 	config.OnProgress = func(doneBytes, totalBytes int64) {
@@ -117,7 +118,7 @@ func (c *importCommand) loadSchema() error {
 		return err
 	}
 	defer file.Close()
-	c.Schema, err = importer.ReadSchema(file)
+	c.Schema, err = reader.ReadSchema(file)
 	return err
 }
 
@@ -125,7 +126,7 @@ func (c *importCommand) printSchema(ctx context.Context) error {
 	if len(c.Files) != 1 {
 		return fmt.Errorf("--print-schema has %d files, expected 1", len(c.Files))
 	}
-	schema, err := importer.DetectSchema(ctx, c.Files[0], c.Options)
+	schema, err := reader.DetectSchema(ctx, c.Files[0], c.Options)
 	if err != nil {
 		return err
 	}

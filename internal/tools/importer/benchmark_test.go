@@ -4,6 +4,8 @@ import (
 	"io"
 	"os"
 	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 // BenchmarkDryRun parses the file that SENSORLOG_BENCHMARK_FILE names.
@@ -14,7 +16,7 @@ func BenchmarkDryRun(b *testing.B) {
 	}
 	var readingCount int64
 	for b.Loop() {
-		summary, err := Run(b.Context(), Config{Paths: []string{path}, Options: Options{TimeZone: "UTC"}, Log: io.Discard})
+		summary, err := Run(b.Context(), Config{Paths: []string{path}, Options: reader.Options{TimeZone: "UTC"}, Log: io.Discard})
 		if err != nil {
 			b.Fatal(err)
 		}

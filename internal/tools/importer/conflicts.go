@@ -16,6 +16,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 // ConflictPolicy is what an import does with a reading for which the cluster has another value.
@@ -63,7 +64,7 @@ type comparison struct {
 	blocks     []*omissions
 	output     *omissionFile
 
-	conflicts Findings
+	conflicts reader.Findings
 	// equalCounts holds the number of readings of each file that the cluster has with the same value.
 	equalCounts []int64
 }
@@ -79,7 +80,7 @@ func (j *job) compareFiles(ctx context.Context, state *checkpoint) (*comparison,
 		return c, err
 	}
 	blockIndex := -1
-	err = j.visitAllBlocks(ctx, func(fileIndex int, b *block) error {
+	err = j.visitAllBlocks(ctx, func(fileIndex int, b *reader.Block) error {
 		if blockIndex++; state.isAcknowledged(blockIndex) {
 			return nil
 		}
@@ -130,11 +131,11 @@ func (c *comparison) findLastStored(ctx context.Context) error {
 	return nil
 }
 
-func (c *comparison) addBlock(fileIndex int, b *block) {
-	omitted := &omissions{omissionHeader{RowsHash: xxh3.Hash(b.rows)}, newReadingMask(b)}
+func (c *comparison) addBlock(fileIndex int, b *reader.Block) {
+	omitted := &omissions{omissionHeader{RowsHash: xxh3.Hash(b.Rows)}, newReadingMask(b)}
 	c.blocks = append(c.blocks, omitted)
 	var readingIndex int32
-	for line, current := range b.allRows() {
+	for line, current := range b.AllRows() {
 		indexes, occurrences := c.index.resolveRow(current), c.duplicates.findOccurrences(current)
 		for cursor := current.Values(); cursor.Next(); readingIndex++ {
 			series := indexes[cursor.Field]
@@ -257,8 +258,8 @@ func (c *comparison) recordStored(reading *comparedReading, stored client.Readin
 		return
 	}
 	if c.conflicts.Count++; len(c.conflicts.Examples) < maxConflictExamples {
-		c.conflicts.Examples = append(c.conflicts.Examples, Finding{
-			Path: c.files[reading.position.fileIndex()].input.path, Line: reading.position.line(),
+		c.conflicts.Examples = append(c.conflicts.Examples, reader.Finding{
+			Path: c.files[reading.position.fileIndex()].Path(), Line: reading.position.line(),
 			Message: fmt.Sprintf("%.64q at %s is stored as %.64s", stored.Labels[row.FieldLabel], stored.Time.UTC().Format(time.RFC3339Nano), value),
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 const (
@@ -55,8 +56,8 @@ func newDuplicateFinder(index *seriesIndex) *duplicateFinder {
 func hashRow(key []byte, timestamp int64) uint64 { return xxh3.HashSeed(key, uint64(timestamp)) }
 
 // noteBlock is the first pass.
-func (d *duplicateFinder) noteBlock(fileIndex int, b *block) {
-	for line, current := range b.allRows() {
+func (d *duplicateFinder) noteBlock(fileIndex int, b *reader.Block) {
+	for line, current := range b.AllRows() {
 		timestamp := current.Timestamp()
 		indexes := d.index.resolveRow(current)
 		var candidates map[uint32]occurrence
@@ -96,7 +97,7 @@ func (d *duplicateFinder) findOccurrences(current row.Row) map[uint32]occurrence
 	return d.candidates[hashRow(key, current.Timestamp())]
 }
 
-// isCandidate is the rowFilter of the second pass.
+// isCandidate is the reader.RowFilter of the second pass.
 func (d *duplicateFinder) isCandidate(key []byte, timestamp int64) bool {
 	return d.candidates[hashRow(key, timestamp)] != nil
 }
@@ -104,14 +105,14 @@ func (d *duplicateFinder) isCandidate(key []byte, timestamp int64) bool {
 var errSearchComplete = errors.New("the search is complete")
 
 // compareCandidates is the second pass. It fills in the summary's duplicates.
-func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, summary *Summary) error {
+func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*reader.File, summary *Summary) error {
 	summary.UncheckedCount = d.uncheckedCount
 	if d.lastCandidate == 0 {
 		return nil
 	}
 	for fileIndex, current := range files[:d.lastCandidate.fileIndex()+1] {
-		err := current.visitBlocks(ctx, d.isCandidate, func(b *block) error {
-			for line, parsed := range b.allRows() {
+		err := current.VisitBlocks(ctx, d.isCandidate, func(b *reader.Block) error {
+			for line, parsed := range b.AllRows() {
 				at := newPosition(fileIndex, line)
 				d.compareRow(parsed, at, files, summary)
 				if at == d.lastCandidate {
@@ -127,7 +128,7 @@ func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, 
 	return nil
 }
 
-func (d *duplicateFinder) compareRow(current row.Row, at position, files []*file, summary *Summary) {
+func (d *duplicateFinder) compareRow(current row.Row, at position, files []*reader.File, summary *Summary) {
 	indexes, candidates := d.index.resolveRow(current), d.findOccurrences(current)
 	isChanged := false
 	for cursor := current.Values(); cursor.Next(); {
@@ -155,18 +156,18 @@ func (d *duplicateFinder) compareRow(current row.Row, at position, files []*file
 			earlier = fmt.Sprint("the value of line ", previous.position.line())
 		}
 		message := fmt.Sprintf("%.64q is %.64s, which overwrites %s", d.index.series[series].field.Value(), cursor.Value, earlier)
-		summary.Overwriting.addFrom(files[at.fileIndex()].input.path, Findings{1, []Finding{{Line: at.line(), Message: message}}})
+		addFindings(&summary.Overwriting, files[at.fileIndex()].Path(), reader.Findings{Count: 1, Examples: []reader.Finding{{Line: at.line(), Message: message}}})
 	}
 }
 
 // markOverwritten adds to omitted the readings of b that a later row overwrites. If they were written, an interruption
 // could leave them in the cluster, and the next run would report a conflict.
-func (d *duplicateFinder) markOverwritten(fileIndex int, b *block, omitted readingMask) {
+func (d *duplicateFinder) markOverwritten(fileIndex int, b *reader.Block, omitted readingMask) {
 	if d.lastCandidate == 0 {
 		return
 	}
 	readingIndex := 0
-	for line, current := range b.allRows() {
+	for line, current := range b.AllRows() {
 		indexes, occurrences := d.index.resolveRow(current), d.findOccurrences(current)
 		for offset, series := range indexes {
 			if occurrences[series].position > newPosition(fileIndex, line) {

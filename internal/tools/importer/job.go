@@ -7,12 +7,14 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 // job is the state of one call of Run.
 type job struct {
 	*Config
-	files      []*file
+	files      []*reader.File
 	index      *seriesIndex
 	duplicates *duplicateFinder
 	summary    Summary
@@ -29,7 +31,7 @@ type positionSet map[position]uint64
 func (s positionSet) add(at position)           { s[at/64] |= 1 << (at % 64) }
 func (s positionSet) contains(at position) bool { return s[at/64]&(1<<(at%64)) != 0 }
 
-func newJob(config *Config, files []*file) *job {
+func newJob(config *Config, files []*reader.File) *job {
 	index := newSeriesIndex()
 	return &job{
 		Config: config, files: files, index: index, duplicates: newDuplicateFinder(index),
@@ -38,29 +40,29 @@ func newJob(config *Config, files []*file) *job {
 }
 
 // visitFileBlocks is one pass over one file. It reports the progress of the pass over all.
-func (j *job) visitFileBlocks(ctx context.Context, fileIndex int, visit func(*block) error) error {
+func (j *job) visitFileBlocks(ctx context.Context, fileIndex int, visit func(*reader.Block) error) error {
 	var doneBytes, totalBytes int64
 	for index, current := range j.files {
 		if index == fileIndex {
 			doneBytes = totalBytes
 		}
-		totalBytes += current.input.sizeBytes
+		totalBytes += current.SizeBytes()
 	}
-	err := j.files[fileIndex].visitBlocks(ctx, nil, func(b *block) error {
-		if j.OnProgress != nil && b.endOffset > 0 {
-			j.OnProgress(doneBytes+b.endOffset, totalBytes)
+	err := j.files[fileIndex].VisitBlocks(ctx, nil, func(b *reader.Block) error {
+		if j.OnProgress != nil && b.EndOffset > 0 {
+			j.OnProgress(doneBytes+b.EndOffset, totalBytes)
 		}
 		return visit(b)
 	})
 	if err != nil {
-		return fmt.Errorf("%s: %w", j.files[fileIndex].input.path, err)
+		return fmt.Errorf("%s: %w", j.files[fileIndex].Path(), err)
 	}
 	return nil
 }
 
-func (j *job) visitAllBlocks(ctx context.Context, visit func(fileIndex int, b *block) error) error {
+func (j *job) visitAllBlocks(ctx context.Context, visit func(fileIndex int, b *reader.Block) error) error {
 	for fileIndex := range j.files {
-		if err := j.visitFileBlocks(ctx, fileIndex, func(b *block) error { return visit(fileIndex, b) }); err != nil {
+		if err := j.visitFileBlocks(ctx, fileIndex, func(b *reader.Block) error { return visit(fileIndex, b) }); err != nil {
 			return err
 		}
 	}
@@ -73,15 +75,15 @@ func (j *job) surveyFiles(ctx context.Context, checksMeasurements bool) error {
 	pathBySeries := map[seriesHash]string{}
 	for fileIndex, current := range j.files {
 		var set *seriesSet
-		if checksMeasurements && current.table != nil && current.table.assumedMeasurement != "" && (j.Client != nil || len(j.files) > 1) {
+		if checksMeasurements && current.AssumedMeasurement() != "" && (j.Client != nil || len(j.files) > 1) {
 			set = newSeriesSet()
 		}
-		err := j.visitFileBlocks(ctx, fileIndex, func(b *block) error {
-			j.summary.RowCount += int64(len(b.lines)) + b.emptyRowCount
-			j.summary.ReadingCount += b.readingCount
-			j.summary.MissingCount += b.missingCount
-			j.readingCounts[fileIndex] += b.readingCount
-			j.recordRejections(fileIndex, b.rejected)
+		err := j.visitFileBlocks(ctx, fileIndex, func(b *reader.Block) error {
+			j.summary.RowCount += int64(len(b.Lines)) + b.EmptyRowCount
+			j.summary.ReadingCount += b.ReadingCount
+			j.summary.MissingCount += b.MissingCount
+			j.readingCounts[fileIndex] += b.ReadingCount
+			j.recordRejections(fileIndex, b.Rejected)
 			j.duplicates.noteBlock(fileIndex, b)
 			if set != nil {
 				set.addBlock(b)
@@ -165,7 +167,7 @@ func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissi
 	sender := &uploader{config: j.Config, checkpoint: state, savedAt: time.Now(), reportRefusal: j.recordRefusal}
 	j.summary.SkippedCounts = state.Skipped
 	blockIndex := -1
-	err := j.visitAllBlocks(ctx, func(fileIndex int, b *block) (err error) {
+	err := j.visitAllBlocks(ctx, func(fileIndex int, b *reader.Block) (err error) {
 		if blockIndex++; state.isAcknowledged(blockIndex) {
 			return nil
 		}
@@ -177,7 +179,7 @@ func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissi
 		}
 		j.summary.add(omitted.SkippedCounts)
 		j.duplicates.markOverwritten(fileIndex, b, omitted.mask)
-		b.removeReadings(omitted.mask)
+		removeReadings(b, omitted.mask)
 		return sender.sendBlock(ctx, b, &pendingBlock{index: blockIndex, fileIndex: fileIndex, skipped: omitted.SkippedCounts})
 	})
 	if err == nil {
@@ -191,9 +193,9 @@ func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissi
 	return err
 }
 
-func (j *job) recordRejections(fileIndex int, rejected Findings) {
-	path := j.files[fileIndex].input.path
-	j.summary.Rejected.addFrom(path, rejected)
+func (j *job) recordRejections(fileIndex int, rejected reader.Findings) {
+	path := j.files[fileIndex].Path()
+	addFindings(&j.summary.Rejected, path, rejected)
 	for _, finding := range rejected.Examples {
 		finding.Path = path
 		if j.OnRejected != nil {
@@ -202,7 +204,7 @@ func (j *job) recordRejections(fileIndex int, rejected Findings) {
 	}
 }
 
-func (j *job) recordRefusal(fileIndex int, refused Findings, readingCount int64) {
+func (j *job) recordRefusal(fileIndex int, refused reader.Findings, readingCount int64) {
 	for _, finding := range refused.Examples {
 		j.refusedRows.add(newPosition(fileIndex, finding.Line))
 	}
@@ -214,8 +216,8 @@ func (j *job) recordRefusal(fileIndex int, refused Findings, readingCount int64)
 // countStoredSeries reads the files again, to count only the series with a row that the cluster has not refused.
 func (j *job) countStoredSeries(ctx context.Context) (int, error) {
 	storedSeries := map[uint32]bool{}
-	err := j.visitAllBlocks(ctx, func(fileIndex int, b *block) error {
-		for line, current := range b.allRows() {
+	err := j.visitAllBlocks(ctx, func(fileIndex int, b *reader.Block) error {
+		for line, current := range b.AllRows() {
 			if j.refusedRows.contains(newPosition(fileIndex, line)) {
 				continue
 			}

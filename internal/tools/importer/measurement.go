@@ -9,13 +9,14 @@ import (
 
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 // checkMeasurement fails if a file's name would decide whether its readings join those of another file or of the cluster.
 // The name cannot show whether the file continues or corrects another, or holds other sensors.
 // pathBySeries holds the series of the earlier files, and receives those of set.
 func (j *job) checkMeasurement(ctx context.Context, fileIndex int, set *seriesSet, pathBySeries map[seriesHash]string) error {
-	path := j.files[fileIndex].input.path
+	path := j.files[fileIndex].Path()
 	for hash, field := range set.series {
 		other, found := pathBySeries[hash]
 		if found && other != path {
@@ -37,7 +38,7 @@ func (j *job) checkMeasurement(ctx context.Context, fileIndex int, set *seriesSe
 // It adds to mergeErrors if a series exists and only the file's name says that it is the same sensor, which may merge two.
 func (j *job) checkStoredSeries(ctx context.Context, fileIndex int, set *seriesSet) error {
 	current := j.files[fileIndex]
-	measurement := current.table.assumedMeasurement
+	measurement := current.AssumedMeasurement()
 	existing := map[seriesHash]bool{}
 	related := map[seriesHash]client.Labels{}
 	for _, selector := range set.listSelectors() {
@@ -62,12 +63,12 @@ func (j *job) checkStoredSeries(ctx context.Context, fileIndex int, set *seriesS
 			return newSplitError(labels, measurement, hasSameTags)
 		}
 	}
-	if len(existing) == 0 || current.table.namesDevice(set) {
+	if len(existing) == 0 || namesDevice(current, set) {
 		return nil
 	}
 	j.mergeErrors[fileIndex] = fmt.Errorf("%s: the measurement %q already has %d of these series, and no tag names their turbine or device; "+
 		"to continue or correct those series, give --measurement %[2]q; for other sensors, give --add-tag turbine=NAME or another --measurement",
-		current.input.path, measurement, len(existing))
+		current.Path(), measurement, len(existing))
 	return nil
 }
 
@@ -86,14 +87,10 @@ func newSplitError(stored client.Labels, measurement string, hasSameTags bool) e
 		"and exactly the tags {%s} with --tags and --add-tag; to start new ones, give --measurement %q", field, storedMeasurement, strings.Join(tags, ","), measurement)
 }
 
-// namesDevice reports whether every source has a tag that tells its device from those of other files. A tag such as farm or Code does not.
-func (t *table) namesDevice(set *seriesSet) bool {
+// namesDevice reports whether every source of set has a tag that tells its device from those of other files.
+func namesDevice(current *reader.File, set *seriesSet) bool {
 	for _, group := range set.groups {
-		hasDeviceTag := slices.ContainsFunc(t.labels, func(label labelPlan) bool {
-			isAdded := label.column < 0
-			return slices.Contains(group.tagNames, label.name) && (isAdded || isSourceName(label.name)) && !isSharedSourceName(label.name)
-		})
-		if !hasDeviceTag {
+		if !slices.ContainsFunc(group.tagNames, current.IsDeviceTag) {
 			return false
 		}
 	}

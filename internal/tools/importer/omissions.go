@@ -11,12 +11,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 // readingMask is a bit set of the readings of one block, by their index.
 type readingMask []byte
 
-func newReadingMask(b *block) readingMask { return make(readingMask, (b.readingCount+7)/8) }
+func newReadingMask(b *reader.Block) readingMask { return make(readingMask, (b.ReadingCount+7)/8) }
 
 func (m readingMask) add(index int)           { m[index/8] |= 1 << (index % 8) }
 func (m readingMask) contains(index int) bool { return m[index/8]&(1<<(index%8)) != 0 }
@@ -35,29 +36,29 @@ type omissionHeader struct {
 // omissionFile passes the omissions of consecutive blocks from the comparison to the upload, so that memory does not grow with the files.
 type omissionFile struct {
 	file   *os.File
-	writer *bufio.Writer
-	reader *bufio.Reader
+	output *bufio.Writer
+	input  *bufio.Reader
 }
 
 func createOmissionFile() (*omissionFile, error) {
-	file, err := createUnlinkedFile()
+	file, err := reader.CreateUnlinkedFile()
 	if err != nil {
 		return nil, err
 	}
-	return &omissionFile{file: file, writer: bufio.NewWriter(file), reader: bufio.NewReader(file)}, nil
+	return &omissionFile{file: file, output: bufio.NewWriter(file), input: bufio.NewReader(file)}, nil
 }
 
 func (f *omissionFile) writeBlock(omitted *omissions) error {
-	err := binary.Write(f.writer, binary.LittleEndian, omitted.omissionHeader)
+	err := binary.Write(f.output, binary.LittleEndian, omitted.omissionHeader)
 	if err == nil {
-		_, err = f.writer.Write(omitted.mask)
+		_, err = f.output.Write(omitted.mask)
 	}
 	return err
 }
 
 // rewind ends the writes and starts the reads.
 func (f *omissionFile) rewind() error {
-	if err := f.writer.Flush(); err != nil {
+	if err := f.output.Flush(); err != nil {
 		return err
 	}
 	_, err := f.file.Seek(0, io.SeekStart)
@@ -65,28 +66,28 @@ func (f *omissionFile) rewind() error {
 }
 
 // readBlock returns the omissions of the next block, which must be b.
-func (f *omissionFile) readBlock(b *block) (*omissions, error) {
+func (f *omissionFile) readBlock(b *reader.Block) (*omissions, error) {
 	omitted := &omissions{mask: newReadingMask(b)}
-	err := binary.Read(f.reader, binary.LittleEndian, &omitted.omissionHeader)
-	if errors.Is(err, io.EOF) || err == nil && omitted.RowsHash != xxh3.Hash(b.rows) {
+	err := binary.Read(f.input, binary.LittleEndian, &omitted.omissionHeader)
+	if errors.Is(err, io.EOF) || err == nil && omitted.RowsHash != xxh3.Hash(b.Rows) {
 		return nil, errors.New("the file has changed since its comparison with the cluster")
 	}
 	if err == nil {
-		_, err = io.ReadFull(f.reader, omitted.mask)
+		_, err = io.ReadFull(f.input, omitted.mask)
 	}
 	return omitted, err
 }
 
 // removeReadings removes the readings in mask, and the rows that have none left.
-func (b *block) removeReadings(mask readingMask) {
+func removeReadings(b *reader.Block, mask readingMask) {
 	if !slices.ContainsFunc(mask, func(bits byte) bool { return bits != 0 }) {
 		return
 	}
 	original := *b
-	b.rows, b.lines, b.fieldCounts = nil, nil, nil
+	b.Rows, b.Lines, b.FieldCounts = nil, nil, nil
 	var fields []row.NamedField
 	readingIndex := 0
-	for line, current := range original.allRows() {
+	for line, current := range original.AllRows() {
 		key, names := current.Names()
 		fields = fields[:0]
 		for cursor := current.Values(); cursor.Next(); readingIndex++ {
@@ -97,8 +98,8 @@ func (b *block) removeReadings(mask readingMask) {
 			}
 		}
 		if len(fields) > 0 {
-			b.rows = row.AppendNamedRow(b.rows, key, current.Timestamp(), fields...)
-			b.lines, b.fieldCounts = append(b.lines, line), append(b.fieldCounts, int32(len(fields)))
+			b.Rows = row.AppendNamedRow(b.Rows, key, current.Timestamp(), fields...)
+			b.Lines, b.FieldCounts = append(b.Lines, line), append(b.FieldCounts, int32(len(fields)))
 		}
 	}
 }

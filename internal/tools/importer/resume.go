@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 const checkpointVersion = 1
@@ -58,17 +59,17 @@ func hashExecutable() (uint64, error) {
 
 // identifyImport hashes everything that determines the blocks and their destination.
 // It returns "" if an input is a pipe.
-func identifyImport(config *Config, files []*file) (string, error) {
+func identifyImport(config *Config, files []*reader.File) (string, error) {
 	// Another build may cut other blocks. Its content identifies it, since `go build` touches an unchanged executable.
 	executableHash, err := hashExecutable()
 	// An import that overwrites cannot resume one that has kept stored values.
 	identity := []any{config.ClusterID, config.Options, config.OnConflict == OverwriteStored, executableHash}
 	var paths []string
 	for _, current := range files {
-		if current.input.path == "-" || current.input.isPipe {
+		if current.IsPipe() {
 			return "", nil
 		}
-		paths = append(paths, current.input.path)
+		paths = append(paths, current.Path())
 	}
 	for _, path := range paths {
 		info, statErr := os.Stat(path)
@@ -83,7 +84,7 @@ func identifyImport(config *Config, files []*file) (string, error) {
 }
 
 // openCheckpoint returns the checkpoint of an interrupted import of the same files, or an unsaved new one.
-func openCheckpoint(config *Config, files []*file) (state *checkpoint, isResumed bool, err error) {
+func openCheckpoint(config *Config, files []*reader.File) (state *checkpoint, isResumed bool, err error) {
 	state = &checkpoint{Version: checkpointVersion, ImportID: rand.Text()}
 	identity, err := identifyImport(config, files)
 	if err != nil || identity == "" {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 // maxPatternBytes keeps a regular expression of a selector far below the limit of a query.
@@ -67,23 +68,24 @@ type seriesSet struct {
 	groups      map[string]*sourceGroup // By their joined tag names.
 	fields      map[string]string       // Maps each name to itself, so that all series share one string.
 	series      map[seriesHash]string   // The field of each series.
-	layouts     hashSet                 // Of the keys and names of added rows.
+	layouts     map[uint64]bool         // Of the keys and names of added rows.
 }
 
 func newSeriesSet() *seriesSet {
 	return &seriesSet{
 		sourceByKey: map[string]*fileSource{}, groups: map[string]*sourceGroup{},
-		fields: map[string]string{}, series: map[seriesHash]string{}, layouts: hashSet{},
+		fields: map[string]string{}, series: map[seriesHash]string{}, layouts: map[uint64]bool{},
 	}
 }
 
-func (s *seriesSet) addBlock(b *block) {
-	for _, current := range b.allRows() {
+func (s *seriesSet) addBlock(b *reader.Block) {
+	for _, current := range b.AllRows() {
 		key, names := current.Names()
 		if len(s.layouts) > len(s.series)+maxCachedLayouts {
 			clear(s.layouts)
 		}
-		if s.layouts.add(xxh3.HashSeed(names, xxh3.Hash(key))) {
+		if hash := xxh3.HashSeed(names, xxh3.Hash(key)); !s.layouts[hash] {
+			s.layouts[hash] = true
 			s.addSeries(s.defineSource(key), names)
 		}
 	}

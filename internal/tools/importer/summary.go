@@ -5,38 +5,21 @@ import (
 	"io"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 // maxExamples bounds the findings of one kind that are kept.
 const maxExamples = 20
 
-// Finding is a message about one row.
-type Finding struct {
-	Path    string
-	Line    int64
-	Message string
-}
-
-// Findings is a count of rows, and the first of them.
-type Findings struct {
-	Count    int64
-	Examples []Finding
-}
-
-// add keeps every example, so that a block's rejections can all be logged.
-func (f *Findings) add(line int64, message string) {
-	f.Count, f.Examples = f.Count+1, append(f.Examples, Finding{Line: line, Message: message})
-}
-
-func (f *Findings) addFrom(path string, other Findings) {
+// addFindings adds other, which is about the file at path, to f.
+func addFindings(f *reader.Findings, path string, other reader.Findings) {
 	f.Count += other.Count
 	for _, example := range other.Examples[:min(len(other.Examples), maxExamples-len(f.Examples))] {
 		example.Path = path
 		f.Examples = append(f.Examples, example)
 	}
 }
-
-func (f Finding) String() string { return fmt.Sprintf("%s:%d: %s", f.Path, f.Line, f.Message) }
 
 // SkippedCounts holds the numbers of readings that were not written, because the cluster has the same value or another one.
 type SkippedCounts struct {
@@ -56,13 +39,13 @@ type Summary struct {
 	ReadingCount int64 // Their values, duplicates included.
 	SeriesCount  int
 	MissingCount int64 // Their empty cells.
-	Rejected     Findings
+	Rejected     reader.Findings
 	SkippedCounts
 
 	// ChangedCount and RepeatedCount are the readings whose series and timestamp occur earlier in
 	// the import, with another or the same value. Overwriting has the rows of the former.
 	ChangedCount, RepeatedCount int64
-	Overwriting                 Findings
+	Overwriting                 reader.Findings
 	// UncheckedCount is the number of readings out of time order that were not compared.
 	UncheckedCount int64
 }
@@ -91,11 +74,11 @@ func (s *Summary) Print(output io.Writer) {
 	if s.UncheckedCount > 0 {
 		fmt.Fprintf(output, "Another %s readings were out of time order, too many to check for duplicates.\n", humanize.Comma(s.UncheckedCount))
 	}
-	s.Overwriting.print(output, "overwrote an earlier row's values. If they are distinct events, import their file alone, and list in --tags all present tags and a column that tells them apart, which starts new series", 5)
-	s.Rejected.print(output, "were rejected", maxExamples)
+	printFindings(output, s.Overwriting, "overwrote an earlier row's values. If they are distinct events, import their file alone, and list in --tags all present tags and a column that tells them apart, which starts new series", 5)
+	printFindings(output, s.Rejected, "were rejected", maxExamples)
 }
 
-func (f *Findings) print(output io.Writer, predicate string, maxListed int) {
+func printFindings(output io.Writer, f reader.Findings, predicate string, maxListed int) {
 	if f.Count == 0 {
 		return
 	}

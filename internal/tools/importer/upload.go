@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
 const (
@@ -25,7 +26,7 @@ type uploader struct {
 	checkpoint *checkpoint
 	savedAt    time.Time
 	// reportRefusal receives the rows that the cluster refused.
-	reportRefusal func(fileIndex int, refused Findings, readingCount int64)
+	reportRefusal func(fileIndex int, refused reader.Findings, readingCount int64)
 
 	pending []*pendingBlock
 	batch   client.Batch
@@ -41,23 +42,23 @@ type pendingBlock struct {
 }
 
 // sendBlock completes sent, which describes b.
-func (u *uploader) sendBlock(ctx context.Context, b *block, sent *pendingBlock) (err error) {
+func (u *uploader) sendBlock(ctx context.Context, b *reader.Block, sent *pendingBlock) (err error) {
 	if len(u.pending) == maxPendingBlocks {
 		if err := u.awaitOldest(ctx); err != nil {
 			return err
 		}
 	}
-	if len(b.lines) == 0 {
+	if len(b.Lines) == 0 {
 		u.pending = append(u.pending, sent)
 		return nil
 	}
 	u.batch.Reset()
 	// A resumed import may omit other readings of the block, so the ID includes the content.
-	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", u.checkpoint.ImportID, sent.index, xxh3.Hash(b.rows))
-	if err := u.batch.AddEncodedRows(b.rows); err != nil {
+	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", u.checkpoint.ImportID, sent.index, xxh3.Hash(b.Rows))
+	if err := u.batch.AddEncodedRows(b.Rows); err != nil {
 		return err
 	}
-	sent.lines, sent.fieldCounts = slices.Clone(b.lines), slices.Clone(b.fieldCounts)
+	sent.lines, sent.fieldCounts = slices.Clone(b.Lines), slices.Clone(b.FieldCounts)
 	if sent.receipt, err = u.config.Client.Send(ctx, &u.batch); err == nil {
 		u.pending = append(u.pending, sent)
 	}
@@ -89,10 +90,10 @@ func (u *uploader) awaitOldest(ctx context.Context) error {
 		return err
 	case len(refusedRows) > 0:
 		// The checkpoint omits this block, so a resumed import reports these rows too.
-		var refused Findings
+		var refused reader.Findings
 		var readingCount int64
 		for _, refusedRow := range refusedRows {
-			refused.add(oldest.lines[refusedRow.Index], refusedRow.Reason)
+			refused.Add(oldest.lines[refusedRow.Index], refusedRow.Reason)
 			readingCount += int64(oldest.fieldCounts[refusedRow.Index])
 		}
 		u.reportRefusal(oldest.fileIndex, refused, readingCount)

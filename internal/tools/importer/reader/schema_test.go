@@ -1,0 +1,77 @@
+package reader
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+	"testing"
+)
+
+func printSchema(t *testing.T, content string, options Options) (*Schema, string) {
+	t.Helper()
+	detected, err := openContent(t, content, options)
+	if err != nil {
+		return nil, ""
+	}
+	encoded, err := json.Marshal(detected.schema)
+	if err != nil {
+		t.Fatal(err)
+	}
+	schema, err := ReadSchema(bytes.NewReader(encoded))
+	if err != nil {
+		t.Fatalf("%s: %v", encoded, err)
+	}
+	return schema, string(encoded)
+}
+
+// checkSchemaRoundTrip requires that the printed schema of an accepted file replaces its flags.
+func checkSchemaRoundTrip(t *testing.T, content string, options Options) {
+	t.Helper()
+	schema, encoded := printSchema(t, content, options)
+	if schema == nil {
+		return
+	}
+	if actual, expected := parseContent(t, content, Options{Schema: schema}), parseContent(t, content, options); actual != expected {
+		t.Errorf("%.200q with the schema %s: actual\n%.600s\nexpected\n%.600s", content, encoded, actual, expected)
+	}
+}
+
+const januaryTable = "Time zone: UTC+1\nZeit;Anlage;Leistung;status;x\n13.01.2024 10:00;A;1,5;on;1\n13.01.2024 10:00;B;2,5;0;2\n13.01.2024 10:00;C;2,5;off;2\n"
+
+func TestSchemaSettlesALaterFile(t *testing.T) {
+	schema, encoded := printSchema(t, januaryTable, Options{Ignore: []string{"X"}, Rename: map[string]string{"anlage": "turbine"}})
+	const expected = `{"format":"csv","separator":";","header_line":2,"decimal":"comma","time_zone":"UTC+1","date_order":"dmy","columns":[` +
+		`{"name":"Zeit","role":"time"},{"name":"Anlage","role":"tag","is_required":true,"rename":"turbine"},` +
+		`{"name":"Leistung","role":"field","type":"number"},{"name":"status","role":"field","type":"mixed"},{"name":"x","role":"ignored"}]}`
+	if encoded != expected {
+		t.Fatalf("the schema is\n%s\nexpected\n%s", encoded, expected)
+	}
+	// Without the schema, its zone, date order, decimal separator and tag are all unclear.
+	const later = "Export\nZeit;Anlage;Leistung;status;x\n01.02.2024 10:00;A;1.234;1;1\n"
+	requireRows(t, later, Options{Schema: schema}, "{turbine=A} Leistung=1234,status=1 2024-02-01T09:00:00Z")
+	otherZone := strings.Replace(later, "Export", "Time zone: UTC", 1)
+	checkLayoutCases(t, []layoutCase{
+		{name: "a zone flag", content: later, options: Options{Schema: schema, TimeZone: "UTC"}, expected: "2024-02-01T10:00:00Z"},
+		{name: "a type flag", content: later, options: Options{Schema: schema, Strings: []string{"x"}}, expected: `x="1"`},
+		{name: "a tag flag", content: later, options: Options{Schema: schema, Tags: []string{"status"}}, expected: `{status=1} Leistung=1234,turbine="A"`},
+		{name: "a name flag", content: later, options: Options{Schema: schema, Rename: map[string]string{"anlage": "wec"}}, expected: "{wec=A}"},
+		{name: "a new column", content: strings.Replace(later, "status", "blade", 1), options: Options{Schema: schema}, expected: `--schema lacks the column "blade"`},
+		{name: "an absent tag", content: strings.Replace(later, "Anlage", "WEA", 1), options: Options{Schema: schema}, expected: `names the column "Anlage"`},
+		{name: "an empty tag", content: strings.Replace(later, ";A;", ";;", 1), options: Options{Schema: schema}, expected: "rejected 3"},
+		{name: "another zone", content: otherZone, options: Options{Schema: schema}, expected: "other than UTC+1"},
+		{name: "its override", content: otherZone, options: Options{Schema: schema, TimeColumns: []string{"Zeit"}}, expected: "2024-02-01T09:00:00Z"},
+	})
+}
+
+func TestInvalidSchemaNamesItsValue(t *testing.T) {
+	for encoded, expected := range map[string]string{
+		`{"zone":"UTC"}`:                            `unknown field "zone"`,
+		`{"precision":"days"}`:                      `precision is "days"`,
+		`{"columns":[{"name":"a","role":"label"}]}`: `the role of column "a" is "label"`,
+		`{"columns":[{"name":"a","role":"time"},{"name":"b","role":"time"}]}`: `column "b" with the role "time" repeats`,
+	} {
+		if _, err := ReadSchema(strings.NewReader(encoded)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: the error is %v, expected %s", encoded, err, expected)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package reader
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// headerLines holds the names, the unit rows and the lines above them, by headerKey. A concatenated file repeats them.
+type headerLines map[string][][]string
+
+// headerKey omits the # of a commented header, and the quotes that a byte order mark hides from the scanner.
+func headerKey(firstCell []byte) []byte { return bytes.Trim(trimCell(firstCell), `# "`) }
+
+func newHeaderLines(lines ...[]string) headerLines {
+	result := headerLines{}
+	for _, cells := range lines {
+		key := string(headerKey([]byte(cells[0])))
+		result[key] = append(result[key], cells)
+	}
+	return result
+}
+
+func (t *table) isRepeatedHeader(cells []row.Value) bool {
+	return slices.ContainsFunc(t.headerLines[string(headerKey(cells[0].Text))], func(expected []string) bool {
+		for index := 1; index < max(len(cells), len(expected)); index++ {
+			var actualText, expectedText []byte
+			if index < len(cells) {
+				actualText = trimCell(cells[index].Text)
+			}
+			if index < len(expected) {
+				expectedText = trimCell([]byte(expected[index]))
+			}
+			if !bytes.Equal(actualText, expectedText) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// isBlank reports whether a record has only empty cells and dashes, as a rule or a row without units does.
+func isBlank(cells []row.Value) bool {
+	return !slices.ContainsFunc(cells, func(cell row.Value) bool {
+		text := trimCell(cell.Text)
+		return len(text) > 0 && (text[0] != '-' || len(bytes.Trim(text, "-+")) > 0) // psql joins the dashes of its columns with +.
+	})
+}
+
+// listFilledCells returns the trimmed cells that are not empty.
+func listFilledCells(cells []row.Value) (texts []string) {
+	for _, cell := range cells {
+		if text := trimCell(cell.Text); len(text) > 0 {
+			texts = append(texts, string(text))
+		}
+	}
+	return texts
+}
+
+func (t *table) isNumberOrDate(cell row.Value) bool {
+	text := trimCell(cell.Text)
+	return isNumberLike(text) || t.times.isDate(text)
+}
+
+// isComment reports whether an invalid record starts with #, and is neither a damaged row of a source named like #3, nor one with a spreadsheet's error for its time.
+func (t *table) isComment(cells []row.Value) bool {
+	first := cells[0].Text
+	switch {
+	case !bytes.HasPrefix(first, []byte("#")) || t.isExport:
+		return false
+	case len(listFilledCells(cells[1:])) == 0, t.timeColumn == 0 && bytes.HasPrefix(first, []byte("# ")):
+		return true
+	}
+	return len(cells) < len(t.columns) && !slices.ContainsFunc(cells[1:], t.isNumberOrDate)
+}
+
+// isText reports whether an invalid record is a comment or other text, and not a damaged row.
+// A damaged row has a date, starts its time with a digit, or has the cells of a row and a number or no time.
+func (t *table) isText(cells []row.Value) bool {
+	if t.isComment(cells) {
+		return true
+	}
+	var timeText []byte
+	if t.timeColumn < len(cells) {
+		timeText = trimCell(cells[t.timeColumn].Text)
+	}
+	if len(timeText) > 0 && isDigits(timeText[:1]) || slices.ContainsFunc(cells, func(cell row.Value) bool { return t.times.isDate(trimCell(cell.Text)) }) {
+		return false
+	}
+	if len(cells) != len(t.columns) || len(listFilledCells(cells)) == 1 && len(trimCell(cells[0].Text)) > 0 {
+		return true
+	}
+	return !t.isMissing(timeText) && !slices.ContainsFunc(cells, t.isNumberOrDate)
+}
+
+// textLineCheck stops an import at text between two data rows, which may name another source or zone for the rows below it.
+// The wording of the text plays no part.
+type textLineCheck struct {
+	*planner
+	parser     *converter
+	hasDataRow bool
+	pending    error // For the first text after a data row.
+}
+
+// addDataRow fails if text precedes it.
+func (c *textLineCheck) addDataRow() error {
+	c.hasDataRow = true
+	return c.pending
+}
+
+// addInvalidRecord fails at another header, since no flag can make the rows below it fit.
+func (c *textLineCheck) addInvalidRecord(line int64, cells []row.Value) error {
+	if isBlank(cells) || c.isRepeatedHeader(cells) {
+		return nil
+	}
+	texts := listFilledCells(cells)
+	hasTimeName := slices.Contains(texts, c.columns[c.timeColumn].header) || c.timeColumn < len(cells) && isTimeName(string(cells[c.timeColumn].Text))
+	if hasTimeName && len(texts) > 1 && (len(cells) == len(c.columns) || !c.isComment(cells) || c.sample.hasCommentedHeader) {
+		return fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
+	}
+	if c.pending == nil && c.hasDataRow && !c.skipsText && c.isText(cells) && !c.isCommentedRow(cells) {
+		c.pending = fmt.Errorf("line %d, %.64q, is text between data rows; if it names another source or zone, import each part as a separate file; "+
+			"otherwise give --skip-comments", line, strings.Join(texts, " "))
+	}
+	return nil
+}
+
+func (c *textLineCheck) isCommentedRow(cells []row.Value) bool {
+	cells = slices.Clone(cells)
+	cells[0].Text = bytes.TrimLeft(cells[0].Text, "# ")
+	if c.parser.checkCellCount(cells) != nil {
+		return false
+	}
+	_, err := c.parser.parseTime(cells)
+	return err == nil
+}
