@@ -21,6 +21,7 @@ paths:
       - {$ref: "#/components/parameters/db"}
       - {$ref: "#/components/parameters/rp"}
       - {$ref: "#/components/parameters/writePrecision"}
+      - {$ref: "#/components/parameters/acceptPartial"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
     post:
@@ -38,6 +39,7 @@ paths:
       - {$ref: "#/components/parameters/db"}
       - {$ref: "#/components/parameters/rp"}
       - {$ref: "#/components/parameters/writePrecision"}
+      - {$ref: "#/components/parameters/acceptPartial"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
     post:
@@ -55,6 +57,7 @@ paths:
       - {$ref: "#/components/parameters/db"}
       - {$ref: "#/components/parameters/rp"}
       - {$ref: "#/components/parameters/writePrecision"}
+      - {$ref: "#/components/parameters/acceptPartial"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
     post:
@@ -607,6 +610,7 @@ paths:
       x-roles: [public]
       security: []
       responses:
+        "200": {description: "Running, with the parameter verbose", content: {application/json: {schema: {type: object}}}}
         "204": {description: Running}
         default: {$ref: "#/components/responses/Error"}
   /health:
@@ -681,6 +685,7 @@ components:
     db: {name: db, in: query, schema: {type: string}, description: "The same as bucket"}
     rp: {name: rp, in: query, schema: {type: string}, description: "Retention policy. Any but autogen gives the bucket db/rp"}
     writePrecision: {name: precision, in: query, schema: {type: string}, description: "Unit of the timestamps: ns, us, ms, s, m, h or auto. Default: ns, and auto for /api/v3/write_lp"}
+    acceptPartial: {name: accept_partial, in: query, schema: {type: boolean, default: true}, description: "With false, no line is stored if the node finds one invalid"}
     batchID: {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 128}, description: "A retry with the same ID and body applies at most once"}
     encoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, snappy]}, description: "Compression of the body"}
     match: {name: "match[]", in: query, required: true, schema: {type: array, items: {type: string}}, description: "Prometheus selectors; their union applies"}
@@ -708,7 +713,7 @@ components:
       description: "400: invalid. 401: no valid token. 403: wrong role or origin. 413, 415, 422: see the message. 503: repeat the request"
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     InvalidLines:
-      description: With invalid_lines, all other lines are persisted. Without it, nothing was written
+      description: With invalid_lines, all other lines are persisted, unless accept_partial is false. Without it, nothing was written
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Unavailable:
       description: A temporary failure. Repeat the request
@@ -745,6 +750,7 @@ components:
         code: {type: string}
         outcome: {type: string, enum: [rejected, unknown], description: For a write. rejected means that no part will ever take effect}
         invalid_lines: {type: array, items: {$ref: "#/components/schemas/InvalidLine"}}
+        data: {description: "From /api/v3/write_lp, the invalid lines in the form of InfluxDB 3"}
     InvalidLine:
       type: object
       required: [line, cause, message]
