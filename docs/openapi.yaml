@@ -806,7 +806,6 @@ components:
         healing_suspended: {type: boolean}
         requires_tokens: {type: boolean, description: Absent if false}
         complete_omissions: {type: boolean, description: No batch was stored before format version 5. Absent if false}
-        origin_ids: {type: array, items: {type: string}, description: "The clusters from whose backups this one descends, the latest first. Absent if none"}
         retention_problem:
           type: object
           description: Why data expires late or not at all. Absent if it expires on time

@@ -102,7 +102,7 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
 		RequiresTokens:    status.RequiresTokens,
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
-		HasCompleteOmissions: status.HasCompleteOmissions, OriginIDs: status.OriginIDs,
+		HasCompleteOmissions: status.HasCompleteOmissions,
 		RebuildDirectory: func(ctx context.Context) error {
 			return c.callAdmin(ctx, http.MethodPost, "/api/v1/directory/rebuild", directoryTimeout, new(json.RawMessage))
 		},

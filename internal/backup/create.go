@@ -41,8 +41,6 @@ type Options struct {
 	RequiresTokens bool
 	// HasCompleteOmissions is that of Manifest.
 	HasCompleteOmissions bool
-	// OriginIDs is that of Manifest.
-	OriginIDs []string
 	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
 	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
 	// IsUploadedByNodes says that OpenStream passes an Upload, so the files do not pass through this process.
@@ -81,7 +79,7 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	manifest := &Manifest{
 		Version: manifestVersion, ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
 		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, RequiresTokens: options.RequiresTokens, Shards: make([]Shard, options.ShardCount),
-		HasCompleteOmissions: options.HasCompleteOmissions, OriginIDs: options.OriginIDs,
+		HasCompleteOmissions: options.HasCompleteOmissions,
 	}
 	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))
 	copiedBytes, err := d.copyShards(ctx, options, manifest.Shards)

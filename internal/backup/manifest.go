@@ -89,8 +89,6 @@ func (s Shard) validate() error {
 type Manifest struct {
 	Version   int    `json:"version"`
 	ClusterID string `json:"cluster_id"`
-	// OriginIDs lists the clusters from whose backups the cluster descends, the latest first.
-	OriginIDs []string `json:"origin_ids,omitempty"`
 	// StartTime precedes the state of every shard.
 	StartTime time.Time `json:"start_time"`
 	ShardKey  string    `json:"shard_key"`

@@ -72,13 +72,9 @@ func (r *Restore) describeOrigin() metadata.Origin {
 	if r == nil {
 		return metadata.Origin{}
 	}
-	records := map[string]string{metadata.RestoredFromRecordKey: r.Manifest.ClusterID}
-	if len(r.Manifest.OriginIDs) > 0 {
-		records[metadata.EarlierOriginsRecordKey] = strings.Join(r.Manifest.OriginIDs, " ")
-	}
 	return metadata.Origin{
 		Backup:  fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
-		Records: records,
+		Records: map[string]string{metadata.RestoredFromRecordKey: r.Manifest.ClusterID},
 		Term:    backup.GetRestoredTerm(),
 
 		HasCompleteOmissions: r.Manifest.HasCompleteOmissions,

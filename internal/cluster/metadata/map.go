@@ -115,6 +115,9 @@ func (g *Group) replicaOn(node topology.NodeID) topology.ReplicaID {
 	return 0
 }
 
+// RestoredFromRecordKey names the record that holds the ID of the backed-up cluster.
+const RestoredFromRecordKey = "restored_from"
+
 // Map is one version of the cluster's metadata. A published Map is immutable.
 type Map struct {
 	ClusterID  string `json:"cluster_id"`

@@ -26,8 +26,6 @@ type Status struct {
 	RequiresTokens bool `json:"requires_tokens,omitempty"`
 	// HasCompleteOmissions is that of Map, for a backup.
 	HasCompleteOmissions bool `json:"complete_omissions,omitempty"`
-	// OriginIDs holds the ID of the cluster from whose backup this one was created, and then that cluster's OriginIDs.
-	OriginIDs []string `json:"origin_ids,omitempty"`
 	// IsHealingSuspended is set while too many nodes are unreachable for automatic rebuilding.
 	IsHealingSuspended bool `json:"healing_suspended"`
 	// IsSplitTied means that both sides of a split have stopped, and the answering node is on one of them.
@@ -149,7 +147,6 @@ func (s *observation) buildStatus() Status {
 	m := s.clusterMap
 	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey, FormatVersion: m.FormatVersion}
 	status.HasCompleteOmissions = m.HasCompleteOmissions
-	status.OriginIDs = m.listOriginIDs()
 	replicaCounts := map[string]int{}
 	leaderCounts := map[string]int{}
 	repairPlanner := newPlanner(s, planConstraints{})
