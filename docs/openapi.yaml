@@ -569,29 +569,34 @@ paths:
       parameters:
         - {name: roles, in: query, required: true, schema: {type: string}, description: "Comma-separated: read, write, admin"}
         - {name: description, in: query, schema: {type: string, maxLength: 128}, description: "Who uses the token"}
+        - {$ref: "#/components/parameters/secretHash"}
+        - {$ref: "#/components/parameters/precondition"}
       responses:
-        "200": {description: The only response that holds the secret, content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}}
+        "200": {description: "Without `sha256`, the only response that holds the secret", content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/tokens/{id}:
     parameters:
       - {$ref: "#/components/parameters/token"}
+      - {$ref: "#/components/parameters/precondition"}
     delete:
       summary: Revoke a token
       x-roles: [admin]
       responses:
-        "200": {description: The revocation is committed, content: {application/json: {}}}
+        "200": {description: "The revocation is committed. `unconfirmed_nodes` names the nodes that have not saved it; repeat the request to check again", content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/tokens/{id}/rotate:
     parameters:
       - {$ref: "#/components/parameters/token"}
       - {name: overlap, in: query, schema: {type: string, default: 1d}, description: "Time for which the old token stays valid"}
+      - {$ref: "#/components/parameters/secretHash"}
+      - {$ref: "#/components/parameters/precondition"}
     post:
       summary: Replace a token
       x-roles: [admin]
       responses:
-        "200": {description: The only response that holds the secret, content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}}
+        "200": {description: "Without `sha256`, the only response that holds the secret", content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /ready:
@@ -702,6 +707,7 @@ components:
     lookbackDelta: {name: lookback_delta, in: query, schema: {type: string}, description: "How far a plain selector looks back. Default: 5m"}
     precondition: {name: precondition, in: query, schema: {type: string}, description: "From GET /api/v1/precondition. The change then applies at most once, and not after a later change of its subject"}
     process_id: {name: process_id, in: query, schema: {type: array, items: {type: string}}, description: "The `process_id` of each node in an earlier response. No other process is vouched for"}
+    secretHash: {name: sha256, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}, description: "SHA-256 of a secret that the client has generated, which makes the request repeatable. Required with `precondition`"}
     confirm: {name: confirm, in: query, schema: {type: boolean, default: false}, description: "Without it, the response only describes the effect"}
     node: {name: name, in: path, required: true, schema: {type: string}, description: "Node name"}
     shard: {name: id, in: path, required: true, schema: {type: integer}, description: "Shard ID"}
@@ -888,7 +894,10 @@ components:
     IssuedToken:
       allOf:
         - {$ref: "#/components/schemas/Token"}
-        - {type: object, required: [token], properties: {token: {type: string}}}
+        - type: object
+          properties:
+            token: {type: string, description: "The secret, unless the request has `sha256`"}
+            unconfirmed_nodes: {type: array, items: {type: string}, description: "After a rotation without overlap, the nodes that have not saved it"}
     Tokens:
       type: object
       required: [tokens]

@@ -20,7 +20,7 @@ After the forced recovery the cluster was open, or accepted the revoked token, a
 
 The first version also ended the pause at `retention set --readings` without `--confirm`. Another independent model showed that this resumed a reverted period of the rollups (`TestUnconfirmedReadingsPeriodDoesNotConfirmTheRollupsPeriod`).
 
-**Still open.** A revocation that only the lost disks held is lost like any other write that only they held: `TestKnownIssueForcedRecoveryRestoresARevokedToken`. The same holds for the first token, if the operator passes none.
+**Still open.** A revocation that only the lost disks held is lost like any other write that only they held: `TestForcedRecoveryRestoresOnlyARevocationThatWasReportedAsIncomplete`. The same holds for the first token, if the operator passes none.
 
 **Tests.** `TestForcedRecoveryPausesRetentionUntilThePeriodIsConfirmed`, `TestForcedRecoveryWithATokenDoesNotOpenTheCluster`.
 

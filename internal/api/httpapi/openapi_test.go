@@ -60,6 +60,9 @@ func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 	}{
 		{"POST /api/v1/tokens?roles=admin&description=operator", "", http.StatusOK},
 		{"POST /api/v1/tokens?roles=root", "", http.StatusBadRequest},
+		{"POST /api/v1/tokens?roles=read&sha256=" + strings.Repeat("a", 64), "", http.StatusOK},
+		{"POST /api/v1/tokens?roles=read&sha256=slt_secret", "", http.StatusBadRequest},
+		{"POST /api/v1/tokens?roles=read&precondition=cluster.0.0.request", "", http.StatusBadRequest},
 		{"POST /api/v1/tokens/1/rotate?overlap=1h", "", http.StatusConflict},
 		{"GET /api/v1/tokens", "", http.StatusOK},
 		{"GET /api/v1/rejected_lines", "", http.StatusOK},
