@@ -20,3 +20,12 @@
 The first version hid an unfinished step for its whole length, up to a day. Another independent model found that.
 
 **Cost.** A chart of combined series ends a few seconds earlier. Irregular readings get more breaks in their line. On a phone the columns of readings are not aligned.
+
+## A later review
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After one of 12 turbines stopped, the combined chart hid the fall of the others | Every later bucket had fewer readings than usual, so the fix above left all of them out | Only the last 5 s are left out. Later such points are shaded, and say "so far" |
+| A later reading under the cursor's time | uPlot takes each series' nearest point | The legend adds that point's time. Showing no value would make a slow series hard to hit |
+| "5,535,205," for 5,535,205,103 on a phone | Cards of equal width | A card is at least as wide as its number |
+| A year of all of a turbine's sensors took 5.8 s | By reading: `circular_mean` of sensors without such rollups | It is requested only for the directions. The time was not measured again |
