@@ -50,8 +50,10 @@ func (r *ForcedRecovery) describeDifference(listed ForcedRecovery) string {
 		return "would keep a replica that has damaged files"
 	case len(rebuiltNodes) > 0:
 		return fmt.Sprintf("would also delete the replicas on %v", rebuiltNodes)
+	case listed.Term == 0 && r.Term != 0 && r.LastIndex > 0:
+		return "was listed without its term, as by a node or command of release 0.5.0, so use the command of this node's release"
 	case r.Term != listed.Term && r.LastIndex > 0:
-		return fmt.Sprintf("is in term %d and was listed in term %d, so the listing is outdated or from release 0.5.0", r.Term, listed.Term)
+		return fmt.Sprintf("is in term %d and was listed in term %d, so the listing is outdated", r.Term, listed.Term)
 	}
 	return ""
 }
