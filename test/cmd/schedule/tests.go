@@ -16,7 +16,7 @@ const (
 	// maxPackageCoreCount keeps a package that uses all of its cores, such as that of the Spin searches, from growing with each record.
 	maxPackageCoreCount = 6
 	// maxTestCoreCount suffices for a test with two clusters under load.
-	maxTestCoreCount = 16
+	maxTestCoreCount = 12
 	// framingMarker starts each status line of a test executable that runs with -test.v=test2json.
 	framingMarker = "\x16"
 )
