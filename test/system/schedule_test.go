@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -339,7 +340,8 @@ func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, []int{2}, true) }
 
 func runSeeds(t *testing.T, seeds []int, hasChurn bool) {
 	roundCount := readIntegerSetting(t, "SENSORLOG_TEST_ROUNDS", 0)
-	if roundCount > 0 || os.Getenv("SENSORLOG_TEST_SEED") != "" {
+	isRequested := roundCount > 0 || os.Getenv("SENSORLOG_TEST_SEED") != ""
+	if isRequested {
 		firstSeed := readIntegerSetting(t, "SENSORLOG_TEST_SEED", rand.IntN(1e9))
 		seeds = nil
 		for round := range max(1, roundCount) {
@@ -349,7 +351,11 @@ func runSeeds(t *testing.T, seeds []int, hasChurn bool) {
 	t.Parallel()
 	for _, seed := range seeds {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", []int{5, 3, 3}[seed%3]), hasChurn)
+			nodeCount := []int{5, 3, 3}[seed%3]
+			if nodeCount == 5 && runtime.NumCPU() < 4 && !isRequested {
+				t.Skipf("five nodes and their workloads need 4 cores, but this process may use %d", runtime.NumCPU())
+			}
+			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", nodeCount), hasChurn)
 		})
 	}
 }
