@@ -108,7 +108,11 @@ func writeOverlay(t *testing.T, substitutions []substitution) (path string) {
 
 // runMutant returns the output of one test. Its exit status is ignored, because a build failure must not count as a detection.
 func runMutant(t *testing.T, overlay, packageName, test string, flags ...string) string {
-	arguments := append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=5m", "-run", "^" + test + "$", "../" + packageName}, flags...)
+	// Compiling takes most of a mutant's time, and a third less without inlining and debug information.
+	arguments := append([]string{
+		"test", "-overlay", overlay, "-gcflags=github.com/juniper-grid/sensorlog/...=-l -dwarf=false", "-vet=off", "-count=1", "-timeout=5m",
+		"-run", "^" + test + "$", "../" + packageName,
+	}, flags...)
 	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	return string(output)
 }
