@@ -36,6 +36,10 @@ One node of 0.5.0 with 6 shards on one core, and the importer on that core and o
 | The line protocol again (one run) | 42.1, 413 MB | 16.8, 268 MB |
 
 The CSV file had no `--measurement`, and the check of its series now shares the pass for duplicates. Line protocol pays for one more parse.
+With `--measurement`, the CSV file took 5.51, 4.92 and 5.42 s before, and 5.54, 6.48 and 5.49 s after.
+
+Tried and dropped: skipping the fields of line protocol in the pass that settles its layout. In a later series 0.5.0 took 2.64, 2.72 and 2.75 s, the comparison 2.94, 3.34 and 3.03 s,
+and the shortcut 3.09, 2.70 and 3.11 s. That gain is within the noise, and invalid lines would have counted as evidence for a unit.
 
 ## What remains
 

@@ -46,3 +46,8 @@ A schema's time column does not count as `--time-column`: otherwise last month's
 The roles of columns are still inferred from their names. Removing that would make ordinary files need `--tags`.
 
 The four real files and 193 variants gave the same summaries and exit statuses as 0.5.0 in dry runs, with and without flags.
+
+## Size and packages
+
+The two redesigns removed about as many lines as they added, against an expected saving of 2,000. The comparison and the schema are new code, and the inference of column roles stays.
+`importer/reader` now holds the formats and the layout, and `importer` the loading. Formats and layout share one package, because each format supplies the planner with its records and calls it back for annotated tables.
