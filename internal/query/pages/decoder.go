@@ -19,7 +19,8 @@ type Decoder struct {
 	VisitLatest   LatestVisitor
 
 	Series    Series
-	nameCount int // Of latest.Names, within a page.
+	nameCount int            // Of latest.Names, within a page.
+	inPlace   LatestReadings // Its arrays lie in a local page.
 	*DecoderBuffers
 }
 
@@ -35,6 +36,9 @@ type DecoderBuffers struct {
 var DecoderBuffersPool = sync.Pool{New: func() any { return new(DecoderBuffers) }}
 
 func (d *Decoder) DecodePage(page []byte) (err error) {
+	if isLocalPage(page) {
+		return d.decodeLocalLatest(page)
+	}
 	decoder := wire.NewDecoder(page)
 	d.nameCount = 0
 	pageNames := make([][]byte, 0, maxPageNameLists)
@@ -72,8 +76,8 @@ func (d *Decoder) DecodePage(page []byte) (err error) {
 			} else {
 				decoder.Fail()
 			}
-		case (record == recordLatest || record == recordPackedLatest) && d.VisitLatest != nil:
-			d.decodeLatest(&decoder, chooseLatestLayout(record == recordPackedLatest))
+		case record == recordPackedLatest && d.VisitLatest != nil:
+			d.decodePackedLatest(&decoder)
 			if decoder.Err() == nil {
 				err = d.VisitLatest(&d.latest)
 			}

@@ -22,11 +22,11 @@ const (
 	recordReadings              // A chunk of the current series.
 	recordBuckets               // A chunk of the current series.
 	recordText                  // A label name or value.
-	recordLatest                // One reading for each of some series of the current source, which have the current names.
-	recordNames                 // The names of the series in the recordLatest that follow in this page.
+	recordLocalLatest           // The only kind of record in its page, which stays within a node; see localLatestHeader.
+	recordNames                 // The names of the series in the recordPackedLatest that follow in this page.
 	recordScaledBuckets         // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
 	recordPackedReadings        // Like recordReadings; see packing.go.
-	recordPackedLatest          // Like recordLatest.
+	recordPackedLatest          // One reading for each of some series of the current source, which have the current names.
 	recordEarlierNames          // The index of a recordNames of this page, whose names become current.
 )
 
@@ -54,12 +54,12 @@ type Encoder struct {
 	Emit     func(page []byte, unfinished bool) error
 	Page     []byte
 	IsPacked bool
-	single   codec.Column // Scratch memory of AppendReading.
+	single   codec.Column // Scratch memory.
 
 	key                        []byte
 	name                       string
 	names                      catalog.NameList   // Of the last recordNames in the page.
-	pageNames                  []catalog.NameList // The first of them, if the page is packed.
+	pageNames                  []catalog.NameList // The first of them.
 	isKeyInPage, isSeriesBegun bool
 	HasUnfinishedSeries        bool
 }

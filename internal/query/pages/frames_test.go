@@ -29,7 +29,6 @@ func FuzzReadAnswer(f *testing.F) {
 	_ = encoder.AppendBuckets(make([]aggregate.Bucket, 2), math.MaxUint8)
 	readings := latest.Row{Timestamps: []int64{1}}
 	readings.Values.Append(row.IntValue(1))
-	_ = encoder.appendLatest("\x01f", &readings, 0, 1)
 	encoder.IsPacked = true
 	for _, names := range []catalog.NameList{"\x01a", "\x01b", "\x01a"} {
 		_ = encoder.appendLatest(names, &readings, 0, 1)
@@ -77,5 +76,20 @@ func TestPeerErrorKeepsTheConnectionReusable(t *testing.T) {
 		if err := ReadAnswer(source, nil, nil); !errors.Is(err, expected) || !source.hasReachedEOF {
 			t.Errorf("readAnswer returned %#v with hasReachedEOF = %t, expected %q and true", err, source.hasReachedEOF, expected)
 		}
+	}
+}
+
+func TestLocalPageFromAnotherNodeIsRefused(t *testing.T) {
+	var answer bytes.Buffer
+	_ = writeFrame(&answer, frameHeader, []byte{0, 1, 0})
+	encoder := Encoder{Emit: func(page []byte, _ bool) error { return writeFrame(&answer, framePage, page) }}
+	readings := latest.Row{Names: "\x01f"}
+	readings.AddReading(0, 1, row.IntValue(1))
+	_ = encoder.AppendLatestRow(&readings)
+	_ = encoder.EmitPage(false)
+	_ = writeFrame(&answer, frameEnd, nil)
+	sink := &decodingSink{Decoder{VisitLatest: func(*LatestReadings) error { return nil }}}
+	if err := ReadAnswer(&answer, sink, func() {}); err == nil {
+		t.Error("ReadAnswer accepted a local page, whose lengths the decoder does not check")
 	}
 }

@@ -109,20 +109,13 @@ func chooseReadingsLayout(isPacked bool) recordLayout {
 	return recordLayout{record: recordReadings}
 }
 
-func chooseLatestLayout(isPacked bool) recordLayout {
-	if isPacked {
-		return recordLayout{recordPackedLatest, packingRepeats, packingPlain}
-	}
-	return recordLayout{record: recordLatest}
-}
-
-// appendNames makes names the current ones. A packed page refers to a list that it already has.
+// appendNames makes names the current ones. A page refers to a list that it already has.
 func (e *Encoder) appendNames(page []byte, names catalog.NameList) []byte {
 	e.names = names
 	if index := slices.Index(e.pageNames, names); index >= 0 {
 		return append(page, recordEarlierNames, byte(index))
 	}
-	if e.IsPacked && len(e.pageNames) < maxPageNameLists {
+	if len(e.pageNames) < maxPageNameLists {
 		e.pageNames = append(e.pageNames, names)
 	}
 	return wire.AppendStrings(append(page, recordNames), string(names))

@@ -77,7 +77,7 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 		return nil, Assignment{}, fmt.Errorf("%w: query protocol version %d, expected %d", ErrUnavailable, version, protocolVersion)
 	}
 	readInt64 := func() int64 { return int64(decoder.Uvarint()) }
-	p := &Plan{Operation: Operation(decoder.Byte())}
+	p := &Plan{PacksPages: true, Operation: Operation(decoder.Byte())}
 	assigned := Assignment{Linearizable: decoder.Bool(), Shards: DecodeShards(&decoder)}
 	p.Range = row.TimeRange{Min: readInt64(), Max: readInt64()}
 	p.Timeout, p.MaxSeries, p.LatestBefore, p.MinGap = time.Duration(readInt64()), int(readInt64()), readInt64(), time.Duration(readInt64())
@@ -110,7 +110,7 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	if decoder.Len() > 0 {
 		p.Now = readInt64()
 		assigned.Conditions = directory.DecodeConditions(&decoder)
-		p.PacksPages = decoder.Bool()
+		decoder.Bool() // Every supported release accepts packed pages.
 	}
 	if decoder.Len() > 0 {
 		p.FiltersLabels = decoder.Bool()
