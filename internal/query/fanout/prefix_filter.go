@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -35,8 +36,8 @@ type prefixFilter struct {
 
 	// The current series of the read.
 	ordinal    int
-	identity   uint64
-	startCount int // The value of received.count before it.
+	seed       uint64 // A hash of its key, its name and startCount.
+	startCount int    // The value of received.count before it.
 
 	// Scratch memory.
 	digests []uint64 // One per element of the current chunk.
@@ -84,37 +85,41 @@ func (f *prefixFilter) checkEnd() error {
 }
 
 // addElements adds f.digests to the received prefix, and returns how many of them have been delivered before.
-func (f *prefixFilter) addElements(identity uint64) (skippedCount int, err error) {
+func (f *prefixFilter) addElements() (skippedCount int, err error) {
 	skippedCount = min(len(f.digests), f.delivered.count-f.received.count)
-	f.received.extend(identity, f.digests[:skippedCount])
+	f.received.extend(f.digests[:skippedCount])
 	if f.received.count < f.delivered.count {
 		return skippedCount, nil
 	}
 	if f.received != f.delivered {
 		return 0, errAnswerChanged
 	}
-	f.received.extend(identity, f.digests[skippedCount:])
+	f.received.extend(f.digests[skippedCount:])
 	f.delivered = f.received
 	return skippedCount, nil
 }
 
-// extend adds up independent terms, which the processor overlaps. Each term includes the index of its element.
-func (p *prefix) extend(identity uint64, digests []uint64) {
+// extend adds up the digests of further elements. Those are independent of each other, so the processor overlaps their multiplications.
+func (p *prefix) extend(digests []uint64) {
 	sum := p.digest
-	for index, digest := range digests {
-		sum += mixDigest(mixDigest(identity, uint64(p.count+index)), digest)
+	for _, digest := range digests {
+		sum += digest
 	}
 	p.count, p.digest = p.count+len(digests), sum
 }
 
-// addChunk is addElements for a chunk of series. Unless all elements are skipped, it sets target.series.
-func (f *prefixFilter) addChunk(series *pages.Series) (skippedCount int, err error) {
+// selectSeries makes series the current one. It precedes the digests of each chunk.
+func (f *prefixFilter) selectSeries(series *pages.Series) {
 	if series.Ordinal != f.ordinal {
 		f.ordinal, f.startCount = series.Ordinal, f.received.count
-		f.identity = xxh3.HashSeed(series.Key, xxh3.Hash(series.Name))
+		f.seed = xxh3.HashSeed(series.Key, xxh3.HashSeed(series.Name, uint64(f.startCount)))
 	}
+}
+
+// addChunk is addElements for a chunk of the current series. Unless all elements are skipped, it sets target.Series.
+func (f *prefixFilter) addChunk(series *pages.Series) (skippedCount int, err error) {
 	isContinued := f.startCount < f.delivered.count
-	if skippedCount, err = f.addElements(f.identity); err != nil || skippedCount == len(f.digests) {
+	if skippedCount, err = f.addElements(); err != nil || skippedCount == len(f.digests) {
 		return skippedCount, err
 	}
 	if !isContinued {
@@ -132,20 +137,36 @@ func mixDigest(digest, word uint64) uint64 {
 	return high ^ low
 }
 
-// digestReadings sets f.digests.
-func (f *prefixFilter) digestReadings(timestamps []int64, values *codec.Column) {
+// digestReadings sets f.digests, with one multiplication per float. seed must be a hash, so that neither factor is likely to be zero.
+func (f *prefixFilter) digestReadings(seed uint64, timestamps []int64, values *codec.Column) {
 	f.floats = values.AppendFloats(f.floats[:0])
-	digests := f.digests[:0]
-	for index, kind := range values.Kinds {
-		word := math.Float64bits(f.floats[index])
-		if valueType := kind.Type(); valueType == row.TypeString {
-			word = xxh3.Hash(values.Value(index).Text)
-		} else if valueType != row.TypeFloat {
-			word = mixDigest(mixDigest(0, uint64(valueType)), values.Bits[index])
-		}
-		digests = append(digests, mixDigest(mixDigest(0, uint64(timestamps[index])), word))
+	f.digests = slices.Grow(f.digests[:0], len(timestamps))[:len(timestamps)]
+	digests, floats, kinds := f.digests, f.floats[:len(timestamps)], values.Kinds[:len(timestamps)]
+	valueSeed := mixDigest(seed, 0)
+	digestReading := func(index int, word uint64) {
+		high, low := bits.Mul64(uint64(timestamps[index])^seed, word^valueSeed)
+		digests[index] = high ^ low
 	}
-	f.digests = digests
+	var maxKind row.Kind
+	for index, number := range floats { // A call in this loop would move its variables from registers to the stack.
+		digestReading(index, math.Float64bits(number))
+		maxKind = max(maxKind, kinds[index])
+	}
+	for index := 0; maxKind.Type() != row.TypeFloat && index < len(kinds); index++ {
+		digestReading(index, digestValue(values.Value(index)))
+	}
+}
+
+// digestValue does not depend on the scale at which a replica stores a decimal.
+func digestValue(value row.Value) uint64 {
+	switch valueType := value.Type(); valueType {
+	case row.TypeString:
+		return xxh3.Hash(value.Text)
+	case row.TypeFloat:
+		return math.Float64bits(value.Float64())
+	default:
+		return mixDigest(mixDigest(0, uint64(valueType)), value.Bits)
+	}
 }
 
 func sliceColumn(values *codec.Column, start int) codec.Column {
@@ -153,7 +174,8 @@ func sliceColumn(values *codec.Column, start int) codec.Column {
 }
 
 func (f *prefixFilter) visitReadings(series *pages.Series, timestamps []int64, values *codec.Column) error {
-	f.digestReadings(timestamps, values)
+	f.selectSeries(series)
+	f.digestReadings(f.seed, timestamps, values)
 	skippedCount, err := f.addChunk(series)
 	if err != nil || skippedCount == len(timestamps) {
 		return err
@@ -163,14 +185,14 @@ func (f *prefixFilter) visitReadings(series *pages.Series, timestamps []int64, v
 }
 
 func (f *prefixFilter) visitLatest(readings *pages.LatestReadings) error {
-	f.digestReadings(readings.Timestamps, &readings.Values)
+	f.digestReadings(xxh3.Hash(readings.Key), readings.Timestamps, &readings.Values)
 	var name []byte
 	names := readings.Names
 	for index := range f.digests {
 		name, names = row.NextName(names)
-		f.digests[index] = mixDigest(f.digests[index], xxh3.Hash(name))
+		f.digests[index] = mixDigest(f.digests[index], xxh3.HashSeed(name, uint64(f.received.count+index)))
 	}
-	skippedCount, err := f.addElements(xxh3.Hash(readings.Key))
+	skippedCount, err := f.addElements()
 	if err != nil || skippedCount == len(f.digests) {
 		return err
 	}
@@ -186,18 +208,16 @@ func (f *prefixFilter) visitLatest(readings *pages.LatestReadings) error {
 }
 
 func (f *prefixFilter) visitBuckets(series *pages.Series, buckets []aggregate.Bucket) error {
+	f.selectSeries(series)
 	f.digests = f.digests[:0]
 	for index := range buckets {
 		b := &buckets[index]
-		digest := mixDigest(mixDigest(0, uint64(b.Start)), b.Count)
+		digest := mixDigest(mixDigest(f.seed, uint64(b.Start)), b.Count)
 		for _, number := range [...]float64{b.Sum, b.M2, b.SineSum, b.CosineSum, b.Integral, b.CoveredNanoseconds} {
 			digest = mixDigest(digest, math.Float64bits(number))
 		}
 		for _, value := range [...]row.Value{b.Min.Value(), b.Max.Value(), b.First.Value(), b.Last.Value()} {
-			if value.Type() == row.TypeFloat {
-				value.Bits = math.Float64bits(value.Float64())
-			}
-			digest = mixDigest(mixDigest(digest, uint64(value.Type())), value.Bits)
+			digest = mixDigest(digest, digestValue(value))
 		}
 		f.digests = append(f.digests, digest)
 	}
@@ -209,7 +229,8 @@ func (f *prefixFilter) visitBuckets(series *pages.Series, buckets []aggregate.Bu
 }
 
 func (f *prefixFilter) visitSeries(series *pages.Series) error {
-	f.digests = append(f.digests[:0], 0)
+	f.selectSeries(series)
+	f.digests = append(f.digests[:0], f.seed)
 	skippedCount, err := f.addChunk(series)
 	if err != nil || skippedCount == 1 {
 		return err

@@ -118,3 +118,26 @@ func BenchmarkFarmPanel(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkRawReadings prints a million readings of the node's own replica, which are too many to hold back.
+func BenchmarkRawReadings(b *testing.B) {
+	const fieldCount, rowCount = 50, 20_000
+	cluster := querytest.NewCluster(b, querytest.Options{NodeCount: 1, ShardCount: 1})
+	fields := make([]row.NamedField, fieldCount)
+	for timestamp := range int64(rowCount) {
+		for index := range fields {
+			fields[index] = row.NamedField{Name: fmt.Sprint("field", index), Value: row.FloatValue(float64((timestamp*7+int64(index))%1000) / 10)}
+		}
+		cluster.Write(querytest.MakeKey("turbine", "t0"), origin+timestamp*5e8, fields...)
+	}
+	cluster.Compact()
+	outputFormat, _ := format.Lookup("json")
+	for b.Loop() {
+		writer := outputFormat.NewWriter(func([]byte, bool) error { return nil }, format.Table{Precision: 1})
+		if err := cluster.Services[0].Readings(b.Context(), makeRequest(b, `{turbine="t0"}`), format.NewReadingsVisitor(writer)); err != nil {
+			b.Fatal(err)
+		}
+		writer.Close()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*fieldCount*rowCount), "ns/reading")
+}
