@@ -1,0 +1,50 @@
+# Surviving a node's failure in mid-answer
+
+## The problem
+
+A query must outlast a node that fails in the middle of its part, and each shard's result must be that of one snapshot.
+0.5.0 had four mechanisms for this: retries of a whole request, pages held back per node, a delivery log with a digest per series, and the repetition of whole grouped, label and PromQL queries. Three tables remembered failed nodes, damaged replicas and shards without a leader.
+
+The delivery log was created for every answer above 128 KiB from the node's own replica, which is most bytes of a farm's panel. On `fleet` with dashboards it took about 35% of all CPU time.
+[The comparison before that release](cost-of-correctness-fixes.md) missed it, because it ran only `tidy`, whose farms stay below 128 KiB.
+For live values the log also bought little: a second read differs from the first after any write, so the query failed anyway.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Deliver at once, keep a copy, and digest it after a failure | Rejected. It is cheap, but a live panel would still fail after any write |
+| Hold a node's whole part back in spare memory | The first fix (8377e45). It delays the first byte until the node's last shard, and the limit of 32 MiB stays per node |
+| One request per shard | Not built. A fleet's query would need 40 times the requests |
+| **Mark the shard of each page, and hold back one shard's result** | Chosen. A delivered shard is never read again, so writes to it do not matter |
+
+The marks travel in the payload of keepalive frames, which a coordinator of 0.5.0 skips. So neither side needs to know the other's release. An answer without marks is one part, as that of groups is.
+
+A result that is too large to hold back is resumed by one count and one digest, in place of 96 bytes per series. That works because every replica reads a shard's sources in the order of their IDs.
+It gives up one case: a new series with readings in the range, which sorts before the position of the failure, now fails the query. The delivery log read the shard once more for it.
+
+Whole queries are no longer repeated. Groups, label lists and PromQL results are held back without the limit of 32 MiB instead, since their client gets nothing earlier anyway.
+The price: if temporary files have no room and a node then fails, a grouped query or a label list gets 503.
+
+## Each change by itself
+
+The machine was an AMD EPYC virtual machine with 32 vCPUs and a load average of 45 to 110 from other work. Equal runs differed by up to 30%, so the small changes are given as shares of one profile.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Holding pages back in place of the delivery log | Million readings per CPU second, one run each | 1.01 | 1.36 |
+| Local pages that are read in place | Share of `BenchmarkFarmPanel` outside the store, the catalog and printing, two runs: `fleet` | 33%, 37% | 25%, 25% |
+| | The same for `narrow` | 29%, 30% | 18%, 14% |
+| One multiplication per reading in the digest, in a loop without calls, in place of four | Its share of `BenchmarkRawReadings` | 18% | 13%, about 3 ns per reading |
+
+## Tried and not kept
+
+- **Handing a page's buffer to the cursor, in place of the copy.** The copy was 0.5% of a server's profile, but the benchmark's share went only from 25% and 25% to 25% and 23%. Presumably the encoder then takes the cache misses of the cold buffer.
+- **Printing straight from the cache's entries** was not built. A local read can meet a damaged segment at any source, so it would need the digest again. Reading pages in place saves the copies on the decoder's side, and keeps the guarantee.
+
+## What is left
+
+Only a shard's result that is too large to hold back is digested while nothing fails. The node's own replica is not written to a file first, because a digest costs less than 17 bytes per reading through the page cache (an estimate).
+Against 0.4.0, the largest remaining difference in the profile is the name checksums of writes, at about 3%.
+
+`TestFarmPanelCost` guards the result: the panel of each profile's largest farm needs no digest, no temporary file and a bounded number of allocations.
