@@ -70,7 +70,7 @@ func (s *stream) holdPage(part *cursor, page []byte, unfinished bool) bool {
 	if s.relay != nil || !mustHold && sizeBytes > s.dispatcher.MaxHeldBytes { // The parent of a relay holds the pages back.
 		return false
 	}
-	if sizeBytes <= maxSpareHeldBytes && part.held.memory.GrowIfSpare(len(page)) {
+	if sizeBytes <= maxSpareHeldBytes && part.held.memory.TryGrow(len(page)) {
 		part.held.addPage(page, unfinished)
 		return true
 	}

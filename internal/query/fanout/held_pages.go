@@ -13,7 +13,7 @@ import (
 // heldPages is the start of a part of an answer. The coordinator holds it back, so that a failure can still be retried.
 type heldPages struct {
 	pages     []heldPage
-	memory    resources.Reservation // Of the pages in memory beyond maxSmallAnswerBytes.
+	memory    resources.SpareCharge // Of the pages in memory beyond maxSmallAnswerBytes.
 	file      spool.File
 	sizeBytes int
 }

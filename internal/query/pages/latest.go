@@ -88,10 +88,12 @@ func (e *Encoder) appendLocalLatest(names catalog.NameList, readings *latest.Row
 		e.names = names
 	}
 	header := localLatestHeader{[8]byte{recordLocalLatest}, uint32(end - start), uint32(len(values.Text)), uint32(len(e.key)), uint32(len(names))}
-	page := append(e.Page, unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header))...)
+	page := e.Page
+	page = append(page, unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header))...)
 	page = append(append(page, viewBytes(readings.Timestamps[start:end])...), viewBytes(values.Bits)...)
 	page = append(append(append(append(page, viewBytes(values.Kinds)...), values.Text...), e.key...), names...)
-	e.Page = append(page, make([]byte, -len(page)&7)...)
+	page = append(page, make([]byte, -len(page)&7)...)
+	e.Page = page
 }
 
 // takeElements returns the first count elements of *page without a copy, and removes them from it.

@@ -29,9 +29,10 @@ func NewBudget(queue *admission.Queue, node *memory.Budget) *Budget {
 	return b
 }
 
-// ReadUsedBytes returns what results must reckon with. Buffers count only up to 3/8 of the limit, so a lone query can always have its half.
+// ReadUsedBytes returns what results must reckon with. Buffers count only up to a quarter of the limit,
+// so that a lone query can always have its half, beside the partial groups of its workers.
 func (b *Budget) ReadUsedBytes() int64 {
-	return b.Node.UsedBytes(memory.Queries) - max(0, b.BufferBytes.Load()-b.LimitBytes*3/8)
+	return b.Node.UsedBytes(memory.Queries) - max(0, b.BufferBytes.Load()-b.LimitBytes/4)
 }
 
 // GetLargeLimitBytes returns the limit for all but small results. Those get the last eighth, so that a dashboard works beside large queries.
@@ -69,20 +70,7 @@ func (r *Reservation) Grow(bytes int) error {
 	return nil
 }
 
-// GrowIfSpare records an optional allocation, and reports whether it did. Such allocations leave three quarters of the budget to others.
-func (r *Reservation) GrowIfSpare(bytes int) bool {
-	if r.Budget.ReadUsedBytes()+int64(bytes) > r.Budget.LimitBytes/4 {
-		return false
-	}
-	r.Bytes += int64(bytes)
-	r.Budget.Node.ForceCharge(memory.Queries, int64(bytes))
-	return true
-}
-
 func (r *Reservation) Release() {
-	if r.Bytes == 0 {
-		return
-	}
 	r.Budget.Node.Release(memory.Queries, r.Bytes)
 	r.Bytes = 0
 }

@@ -83,3 +83,31 @@ func (b *Budget) CountAffordableWorkers(workerBytes int64) int {
 	}
 	return int((b.LimitBytes/2 - b.Node.UsedBytes(memory.Queries)) / 2 / max(workerBytes, AggregatorBytes))
 }
+
+// SpareCharge is the memory of buffers that a query can do without. One goroutine owns it, and must release it.
+type SpareCharge struct {
+	Budget    *Budget
+	sizeBytes int64
+}
+
+// TryGrow records an allocation unless queries would then use more than a quarter of the budget, and reports whether it did.
+func (c *SpareCharge) TryGrow(growthBytes int) bool {
+	if c.Budget.Node.UsedBytes(memory.Queries)+int64(growthBytes) > c.Budget.LimitBytes/4 {
+		return false
+	}
+	c.addBytes(int64(growthBytes))
+	return true
+}
+
+// Release returns all recorded bytes.
+func (c *SpareCharge) Release() {
+	if c.sizeBytes > 0 {
+		c.addBytes(-c.sizeBytes)
+	}
+}
+
+func (c *SpareCharge) addBytes(growthBytes int64) {
+	c.sizeBytes += growthBytes
+	c.Budget.BufferBytes.Add(growthBytes)
+	c.Budget.Node.ForceCharge(memory.Queries, growthBytes)
+}
