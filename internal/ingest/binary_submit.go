@@ -255,11 +255,10 @@ func (b *batch) encodeBinaryResults() []byte {
 	for index := range b.binaryParts {
 		part := &b.binaryParts[index]
 		var result binarywrite.Result
-		isUnrecorded := part.Outcome == replica.SeriesLimit || part.Outcome == replica.Expired // No row is left, before format version 4.
 		switch {
 		case part.isCanceled():
 			result = binarywrite.Result{Outcome: binarywrite.Canceled, Epoch: part.Epoch}
-		case len(part.refusals) > 0 && (part.Outcome == replica.Committed || isUnrecorded):
+		case len(part.refusals) > 0 && part.Outcome == replica.Committed:
 			result = b.reportRefusals(part)
 		default:
 			result = binarywrite.Result{Outcome: binaryOutcomes[part.Outcome], Epoch: part.Epoch, Reason: part.Reason, Resolution: part.Resolution}

@@ -36,7 +36,7 @@ func (b *batch) parseRows(body []byte, parse func() error) error {
 		return err
 	}
 	b.resetRows()
-	b.key.MaxTimestamp = math.MinInt64 // followEarlierRules needs that of the lines so far.
+	b.key.MaxTimestamp = math.MinInt64
 	cache := b.cache
 	b.cache = emptySourceCache
 	defer func() { b.cache = cache }()

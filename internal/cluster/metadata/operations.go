@@ -49,7 +49,7 @@ type replicaRequest struct {
 	// outdated placement. A callee with an older one fetches the map from Caller.
 	GroupVersion uint64          `json:"group_version"`
 	Caller       topology.NodeID `json:"caller"`
-	// A forced recovery starts in Term, if the replica's log reaches LastIndex. Releases before 0.5.0 ignore both.
+	// A forced recovery starts in Term, if the replica's log reaches LastIndex.
 	Term      topology.Term     `json:"term,omitempty"`
 	LastIndex topology.LogIndex `json:"last_index,omitempty"`
 	// PlannedTerm, unless zero, is the term in which the replica must still be for a forced recovery.

@@ -19,11 +19,11 @@ type nodeReport struct {
 	// IsStale means that the node is on the stale side of a split. StaleNodes names such nodes that it has met, by peer address.
 	IsStale    bool              `json:"is_stale,omitempty"`
 	StaleNodes map[string]string `json:"stale_nodes,omitempty"`
-	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge. Releases before 0.5.0 report neither.
+	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge.
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
 	// ControllerFailure says why the leader of the metadata group does not reconcile the cluster,
-	// and StalledMoves why the move of a shard makes no progress. Releases before 0.5.0 report neither.
+	// and StalledMoves why the move of a shard makes no progress.
 	ControllerFailure string                      `json:"controller_failure,omitempty"`
 	StalledMoves      map[topology.ShardID]string `json:"stalled_moves,omitempty"`
 	// IsDirectoryFull is reported by the leader of the metadata group, from release 0.5.0 on.
@@ -42,26 +42,25 @@ type nodeReport struct {
 
 // replicaReport is the wire form of a replica's status.
 type replicaReport struct {
-	Shard          topology.ShardID     `json:"shard"`
-	ID             topology.ReplicaID   `json:"id"`
-	IsLeader       bool                 `json:"is_leader,omitempty"`
-	IsRecovering   bool                 `json:"is_recovering,omitempty"`
-	IsDamaged      bool                 `json:"is_damaged,omitempty"`
-	IsMajorityLost bool                 `json:"is_majority_lost,omitempty"`
-	IsPolling      bool                 `json:"is_polling,omitempty"`
-	HasLostData    bool                 `json:"has_lost_data,omitempty"`
-	HasDiverged    bool                 `json:"has_diverged,omitempty"`
-	VouchRefusal   string               `json:"vouch_refusal,omitempty"`
-	AwaitedPeers   []topology.ReplicaID `json:"awaited_peers,omitempty"`
-	Term           topology.Term        `json:"term"`
-	CommitIndex    topology.LogIndex    `json:"commit_index"`
-	AppliedIndex   topology.LogIndex    `json:"applied_index"`
-	LastIndex      topology.LogIndex    `json:"last_index"`
-	LastTerm       topology.Term        `json:"last_term"`
-	DiskBytes      int64                `json:"disk_bytes"`
-	// DownloadedBytes is zero from releases before 0.5.0.
-	DownloadedBytes    int64 `json:"downloaded_bytes,omitempty"`
-	LacksDownloadSpace bool  `json:"lacks_download_space,omitempty"`
+	Shard              topology.ShardID     `json:"shard"`
+	ID                 topology.ReplicaID   `json:"id"`
+	IsLeader           bool                 `json:"is_leader,omitempty"`
+	IsRecovering       bool                 `json:"is_recovering,omitempty"`
+	IsDamaged          bool                 `json:"is_damaged,omitempty"`
+	IsMajorityLost     bool                 `json:"is_majority_lost,omitempty"`
+	IsPolling          bool                 `json:"is_polling,omitempty"`
+	HasLostData        bool                 `json:"has_lost_data,omitempty"`
+	HasDiverged        bool                 `json:"has_diverged,omitempty"`
+	VouchRefusal       string               `json:"vouch_refusal,omitempty"`
+	AwaitedPeers       []topology.ReplicaID `json:"awaited_peers,omitempty"`
+	Term               topology.Term        `json:"term"`
+	CommitIndex        topology.LogIndex    `json:"commit_index"`
+	AppliedIndex       topology.LogIndex    `json:"applied_index"`
+	LastIndex          topology.LogIndex    `json:"last_index"`
+	LastTerm           topology.Term        `json:"last_term"`
+	DiskBytes          int64                `json:"disk_bytes"`
+	DownloadedBytes    int64                `json:"downloaded_bytes,omitempty"`
+	LacksDownloadSpace bool                 `json:"lacks_download_space,omitempty"`
 	// Voters is the latest membership of a leader, or of a replica that knows no leader.
 	Voters []topology.ReplicaID `json:"voters,omitempty"`
 	// Only a leader reports the remaining fields.
