@@ -16,6 +16,11 @@ so a row that would move keeps its name; refusing it would lose it.
 
 Stored data is merged by export, import and deletion. Merging at read time would have had to resolve duplicates between two series on different shards.
 
+## Remote write
+
+Accepting `_measurement` and `_bucket` changed which series of a body are stored, under an unchanged fingerprint. In a rolling upgrade, a retry of a batch that 0.5.0 had stored without them got 204, and stored nothing.
+Such a body now has another fingerprint, as in the first row above. A second batch for only those series would complete the retry, but a batch would no longer be atomic on a shard.
+
 ## accept_partial
 
 Refusing `accept_partial=false` outright would have made clients discard valid batches. The node checks all lines before it submits any, as InfluxDB 3 does. A shard's own limits come after other shards have committed,

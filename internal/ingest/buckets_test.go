@@ -52,13 +52,22 @@ func TestEveryProtocolNormalizesBuckets(t *testing.T) {
 	}
 }
 
-// computeReleasedFingerprint returns the fingerprint under which 0.5.0 records line protocol in nanoseconds.
-func computeReleasedFingerprint(id, bucket, body string) uint64 {
+// computeReleasedFingerprint returns the fingerprint under which 0.5.0 records a batch.
+func computeReleasedFingerprint(protocol Protocol, precision time.Duration, id, bucket, body string) uint64 {
 	var identity []byte
-	for _, number := range []uint64{xxh3.HashString(id), 0, uint64(time.Nanosecond), xxh3.HashString(body)} {
+	for _, number := range []uint64{xxh3.HashString(id), uint64(protocol), uint64(precision), xxh3.HashString(body)} {
 		identity = binary.LittleEndian.AppendUint64(identity, number)
 	}
 	return xxh3.Hash(append(identity, bucket...))
+}
+
+// newFingerprintRecorder returns a writer that appends the fingerprint of each submitted part to fingerprints.
+func newFingerprintRecorder(fingerprints *[]uint64) *Writer {
+	return newTestWriter(&ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
+		header, _, _ := row.ParseBatch(part.Command)
+		*fingerprints = append(*fingerprints, header.Key.Content)
+		apply()
+	}})
 }
 
 func TestRetryHasTheFingerprintOfTheBucketAsSent(t *testing.T) {
@@ -69,18 +78,37 @@ func TestRetryHasTheFingerprintOfTheBucketAsSent(t *testing.T) {
 	// Rows without a shard key change their shard, which would take them for a duplicate under the earlier fingerprint.
 	for body, expectedBucket := range map[string]string{"m,turbine=t1 v=1 1": "wind/autogen", withoutShardKey: "wind"} {
 		var fingerprints []uint64
-		writer := newTestWriter(&ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
-			header, _, _ := row.ParseBatch(part.Command)
-			fingerprints = append(fingerprints, header.Key.Content)
-			apply()
-		}})
+		writer := newFingerprintRecorder(&fingerprints)
 		for range 2 { // The second attempt finds its sources in the cache.
 			request := newRequestWithID("id", body)
 			request.Bucket = "wind/autogen"
 			requireWritten(t, writer, request)
 		}
-		if expected := []uint64{computeReleasedFingerprint("id", expectedBucket, body)}; !slices.Equal(slices.Compact(fingerprints), expected) {
+		expected := []uint64{computeReleasedFingerprint(LineProtocol, time.Nanosecond, "id", expectedBucket, body)}
+		if !slices.Equal(slices.Compact(fingerprints), expected) {
 			t.Errorf("%.20q: fingerprints = %x, expected %x, that of the bucket %s", body, fingerprints, expected, expectedBucket)
+		}
+	}
+}
+
+// A shard stores nothing of a batch whose fingerprint it knows, and 0.5.0 recorded such a batch without the series that it refused.
+func TestRemoteWriteKeepsItsFingerprintOnlyIfItKeepsItsSeries(t *testing.T) {
+	for _, test := range []struct {
+		name, value string
+		wasRefused  bool
+	}{{"_measurement", "m", true}, {"_bucket", "wind", true}, {"_bucket", "", false}, {"job", "_bucket", false}} {
+		body := slices.Concat(encodeSeries(t, "__name__", "up", "turbine", "t1"),
+			encodeSeries(t, "__name__", "power:mean", test.name, test.value, "turbine", "t1"))
+		var fingerprints []uint64
+		writer := newFingerprintRecorder(&fingerprints)
+		for range 2 { // The second attempt finds its sources in the cache.
+			if err := writer.WriteRemote(&Request{Body: bytes.NewReader(body), BatchID: "id"}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		released := computeReleasedFingerprint(RemoteWrite, time.Millisecond, "id", "", string(body))
+		if distinct := slices.Compact(fingerprints); len(distinct) != 1 || (distinct[0] != released) != test.wasRefused {
+			t.Errorf("%+v: fingerprints = %x, expected one, which differs from %x only if 0.5.0 refused a series", test, distinct, released)
 		}
 	}
 }

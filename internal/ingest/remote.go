@@ -246,6 +246,25 @@ func (p *remoteParser) parseLabels(encoded []byte) (problem lineProblem, err err
 	return problem, nil
 }
 
+// hasSourceLabels reports whether a series of a remote write request has the label of a measurement or a bucket.
+func hasSourceLabels(body []byte) bool {
+	for request := (messageReader{rest: body}); request.next(); {
+		if !request.isField(requestSeriesField, protowire.BytesType) {
+			continue
+		}
+		for series := (messageReader{rest: request.content}); series.next(); {
+			if !series.isField(seriesLabelField, protowire.BytesType) {
+				continue
+			}
+			label, _ := decodeLabel(series.content) // The parser reports a malformed one.
+			if len(label.value) > 0 && (string(label.name) == row.MeasurementLabel || string(label.name) == row.BucketLabel) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func decodeLabel(encoded []byte) (label tag, ok bool) {
 	message := messageReader{rest: encoded}
 	for message.next() {

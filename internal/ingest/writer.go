@@ -241,6 +241,10 @@ func (b *batch) setContent(protocol Protocol, precision time.Duration, fingerpri
 func (b *batch) writeParsedRows(request *Request, protocol Protocol, precision time.Duration, body []byte, parse func() error) (err error) {
 	if b.hasID {
 		fingerprint := xxh3.Hash(body)
+		if protocol == RemoteWrite && hasSourceLabels(body) {
+			// Releases up to 0.5.0 stored such a batch without those series. Under their fingerprint, a retry would get 204 and omit them too.
+			fingerprint = ^fingerprint
+		}
 		var bucket []byte
 		bucket, err = b.parseIdentifiedRows(request.Bucket, body, parse)
 		b.setContent(protocol, precision, fingerprint, bucket)
