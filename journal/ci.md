@@ -1,0 +1,61 @@
+# Scheduling the tests and CI
+
+**Problem.** `.ci/run` took 1,185 to 1,812 s on 32 cores, and failed at times on a host that stole 40 to 64% of the CPU time.
+`test/system` ran four clusters at a time in one process, beside Spin, Chromium and the overload tests. Other suites ran serially at 0.2 cores. The race tests and the fleet's pause started after all of that.
+
+## Design
+
+[docs/testing.md](../docs/testing.md) describes the result. These were the choices:
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where the scheduler runs | In `harness.Start`; in a `TestMain` of each package; as `go test -exec` | `-exec`. The first leaves the recorders of several clusters in one process, and cannot order tests. The second needs a file in each new package. Neither keeps Spin and the package tests away |
+| How processes share a queue | A server; a state file; byte-range locks | Locks. The kernel releases them when a process dies |
+| Size of a test | Declared in the test; derived from a recorded run | Recorded. About 330 jobs need no annotation, and a new test gets 4 cores |
+| Smallest unit | One core; a share of 4 cores; a share of 2 | A share of 2. On one core a server changes its limits, and a test of placement by cores is skipped. Groups of 4 would round 6 cores up to 8 |
+| Order | By duration; by duration times cores | The product, so that long scenarios do not hold groups that a large job waits for |
+| Smaller jobs pass a large one that does not fit yet | Yes; no | No. In a simulation of the recorded costs, six runs took 709 to 785 s without, and 722 to 791 s with it. Perfect packing would take 677 s |
+
+A test is not divided into its subtests, since `-test.list` does not name them.
+
+**Wrong guess:** that 4 cores suffice for any test with load. The five-node seed of `TestRandomFaults` uses 4.2 on average, and a rolling upgrade 2.4.
+The 251 tests without load took 1,765 s and 559 CPU seconds in all, and passed with four of them on each pair of cores.
+
+**Not tried:** running the mutants and Spin with `SCHED_IDLE` on the reserved cores, of which about half are idle. It could save about 100 s, but they would compete for caches, the disk and the host's CPU time.
+
+## Mutants
+
+One mutant of `consensus`, with 40 seeds; one run each on a busy machine:
+
+| Build | CPU seconds |
+|---|---|
+| Default | 27.5 |
+| `GOGC=400` | 24.2 |
+| Also `-dwarf=false` | 21.8 |
+| Also `-l` | 17.1 |
+
+The scripted tests of the mutants pass with these flags on the unchanged source.
+
+## Intermittent failures
+
+| Failure | Cause | Change |
+|---|---|---|
+| `TestLeaderCrashesAtEachSegmentStep` timed out | The failpoint counted from the start of the process. The replay and the catch-up reached it before the node led, at every restart | It counts once the test has seen the node lead. The crash is still at the second time |
+| `TestIrregularLinesAtTheSeriesLimit` timed out | The limit needs about 1,300 writes, each followed by a query. Beside other work the gateways made 10 a second instead of 80, and all had to fit into one timeout | The wait ends after 4,000 writes, and the timeout applies to every 200. The required counts are the same |
+| A backup in `TestUpgradeFromPreviousRelease` was killed after 90 s | See below | An attempt may use all that remains of the 180 s in which attempts start |
+| 503 after more than 5 s | See below | Own cores and an own process for each test |
+
+**The backup.** The first guess, a lack of CPU time, was wrong: on two cores beside two busy loops, the backups took 6 and 7 s.
+With 100 ms added to each `fsync` and `fdatasync` by `strace`, they took 28 and 23 s, and the test passed. The failed run's first backup had taken 29 s.
+A shard's flush waits for about 8 syncs, and the command for one per file and two more. With 60 shards, four at a time, that is about 250 in sequence.
+So syncs of 0.35 s exceed 90 s, and the next attempt flushed every shard again. The failed run did not record its sync times, so this explains it but is no proof.
+A higher default of `--concurrency` would shorten the backup, but it is the only limit of a backup's load on a cluster, and was left.
+
+**The late 503s.** Two causes were fixed before: [the token check](bugs/token-check-extends-write-timeout.md) and [the recorder's compression](bugs/history-counted-its-own-compression.md).
+The remaining ones appeared with four or five clusters on two cores, or with four recorders in one process. They did not reproduce with one cluster per process:
+a rolling upgrade on two cores beside two busy loops had no write handler over 4 s, and six nodes on two cores had no answer after 5 s. No further cause was found in the server.
+
+## Two cores
+
+The five-node seed failed on two cores that it had to itself, after 552 s: running nodes counted as down, since their status reports took over 1 s. Its history had no violation.
+[That limit](bugs/aborted-dials-starve-exchanges.md#open) is open, so the seed is skipped below 4 cores unless it is requested.
