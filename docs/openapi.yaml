@@ -5,7 +5,7 @@ info:
   description: |
     The HTTP API of a node. Any node serves any request. `x-roles` lists the roles that may call an operation
     once the cluster requires tokens; `admin` may call all. A POST that is not a write also takes its
-    query parameters as a form body. docs/writing.md, docs/queries.md and docs/promql.md have the details.
+    query parameters as a form body. docs/reference/write-api.md, docs/queries.md and docs/promql.md have the details.
   license: {name: Apache-2.0}
 servers:
   - url: http://127.0.0.1:8086

@@ -2,7 +2,7 @@ package simulation
 
 const directoryTest = "simulation.TestDirectoryUnderFaults"
 
-// directoryMutants each remove one rule of docs/sharding.md.
+// directoryMutants each remove one rule of docs/reference/directory.md.
 var directoryMutants = []mutant{
 	{"shard stores a farm's source before the farm's marker has committed", directoryTest, false, []substitution{
 		{"cluster/directory/messages.go", "a.mark.shardCount > 0 && a.mark.firstShard != a.Shard", "false"},

@@ -6,7 +6,7 @@
 
 **Cause.** Writes were refused only after `ENOSPC`. A removal needs a log entry, a flush and a rewrite before it frees anything.
 
-**Fix.** Each node compares its free space with a [reserve](../../docs/retention.md#full-disks), and reports a shortage in its heartbeat responses. A leader refuses batches, before appending them, while it cannot commit without such a node.
+**Fix.** Each node compares its free space with a [reserve](../../docs/reference/retention.md#full-disks), and reports a shortage in its heartbeat responses. A leader refuses batches, before appending them, while it cannot commit without such a node.
 All other commands pass. The rules for votes and commits are unchanged. The reserve follows the node's data, not its volume, so a small node on a large, nearly full volume keeps writing.
 
 **Failed attempt.** The first version refused writes for good in a reproduction that keeps only 6 MiB free. A merge that did not fit delayed its shard's flushes by 1 s at each retry, so frozen memtables accumulated. Merges now have their own retry delay (`TestFailedMergeDelaysNoFlush`).

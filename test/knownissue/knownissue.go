@@ -1,4 +1,4 @@
-// Package knownissue marks tests of open bugs as expected to fail. README.md lists them under "Known issues".
+// Package knownissue marks tests of open bugs as expected to fail. docs/known-issues.md lists them.
 //
 // Such a test is named TestKnownIssue..., checks its setup with t.Fatal as usual, and passes the result of
 // checking the promise to this package:
@@ -18,7 +18,7 @@ import (
 func ExpectFailure(t testing.TB, result error) {
 	t.Helper()
 	if result == nil && !isStrict() {
-		t.Error("the check passed, expected a failure; if the bug is fixed, assert the result and remove the known issue from README.md")
+		t.Error("the check passed, expected a failure; if the bug is fixed, assert the result and remove the known issue from docs/known-issues.md")
 	}
 	AllowFailure(t, result)
 }

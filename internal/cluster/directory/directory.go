@@ -1,5 +1,5 @@
 // Package directory assigns turbines (values of the shard key) to shards so that a farm (a value of the locality key)
-// stays on few of them. docs/sharding.md has the protocol and its safety argument.
+// stays on few of them. docs/reference/directory.md has the protocol and its safety argument.
 //
 // Every node has a Router, which caches the assignments, and a Server, which makes them while the node leads the
 // metadata group. All blocking goes through an Environment, so that the simulation runs the same code under a seed.
