@@ -120,7 +120,7 @@ var mutants = []mutant{
 		{"storage/store/version.go", "segments[rank-1].Last.Index > added.Last.Index", "segments[rank-1].Last.Index > added.Last.Index && rank == len(segments)"},
 	}},
 	{"segments hold no batch IDs", "simulation.TestReplicaRebuiltFromSegmentsRecognizesRetries", true, []substitution{
-		{"storage/store/flush.go", "writer.AddBatch(batch)", "_ = batch"},
+		{"storage/store/dedup/records.go", "writer.AddBatch(batch)", "_ = batch"},
 	}},
 	{"WAL is never released", "simulation.TestAbsentFollowerDoesNotLengthenWALReplay", false, []substitution{
 		{"replication/replica/persistence.go", "p.log.Release(oldest)", ""},

@@ -35,10 +35,9 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	undefinedCount := s.active.addRows(rows, s.catalog.Load(), s.floors.Readings)
 	s.definitionStep = s.catalogState.lastStep // Only this goroutine, or an install instead of it, changes that.
 	if header.HasID {
-		s.active.batches.add(header.Key, s.shared.recent.add(header.Key.ID, header.Key.Content))
 		recordsCompleteness := header.HasCompleteOmissions && s.shared.NeedsCompletenessRecord(header)
-		omissionCount := s.active.batches.addOmissions(header.Key, row.ParseOmissions(command).Fingerprints, recordsCompleteness)
-		s.active.sizeBytes += batchOverheadBytes * int64(1+omissionCount)
+		recordCount := s.active.batches.Add(s.shared.recent, header.Key, row.ParseOmissions(command).Fingerprints, recordsCompleteness)
+		s.active.sizeBytes += batchOverheadBytes * int64(recordCount)
 	}
 	s.mutex.Unlock()
 	if undefinedCount > 0 { // Only a leader before 0.5.0 appends them.

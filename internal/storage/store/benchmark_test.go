@@ -20,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/bitmix"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/tools/generator"
 )
@@ -288,7 +289,7 @@ func BenchmarkOpenWithRecentBatches(b *testing.B) {
 	for shard := range shardCount {
 		store := openShard(shard, NewShared(options))
 		for index := uint64(1); index <= batchCount; index++ {
-			if key := (row.BatchKey{ID: mixBits(index), Content: mixBits(^index), MaxTimestamp: int64(index) * 1e9 / 600}); random.IntN(10) < 6 {
+			if key := (row.BatchKey{ID: bitmix.Mix(index), Content: bitmix.Mix(^index), MaxTimestamp: int64(index) * 1e9 / 600}); random.IntN(10) < 6 {
 				store.Apply(topology.LogIndex(index), row.AppendBatchHeader(nil, row.BatchHeader{Key: key, HasID: true}))
 			}
 			if index%(batchCount/10) == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/bitmix"
 )
 
 // Digest is a checksum of a set of readings. It depends on their names, timestamps, types and values, but not
@@ -106,12 +107,5 @@ func hashReading(seriesHash uint64, timestamp int64, value row.Value) uint64 {
 		bits = xxh3.Hash(value.Text)
 	default:
 	}
-	return mixBits(mixBits(mixBits(seriesHash+uint64(valueType))^uint64(timestamp)) ^ bits)
-}
-
-// mixBits is the finalizer of SplitMix64, a bijection in which every input bit affects every output bit.
-func mixBits(bits uint64) uint64 {
-	bits = (bits ^ bits>>30) * 0xbf58476d1ce4e5b9
-	bits = (bits ^ bits>>27) * 0x94d049bb133111eb
-	return bits ^ bits>>31
+	return bitmix.Mix(bitmix.Mix(bitmix.Mix(seriesHash+uint64(valueType))^uint64(timestamp)) ^ bits)
 }

@@ -53,7 +53,7 @@ func (s *Store) flushOldest() error {
 		return fmt.Errorf("flush log range [%d, %d]: %w", table.first, table.last.Index, err)
 	}
 	defer s.unpinFile(&stored.storedFile)
-	stored.recentSpan = table.batches.span
+	stored.recentSpan = table.batches.Span()
 	stored.isFast = true
 	s.advanceCaches(table)
 	failpoint.Reach(failpoint.BeforeManifestSwitch)
@@ -117,10 +117,7 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 		writer.EndSource()
 	}
 
-	workspace.batches = segment.SortBatches(workspace.batches, table.batches.records)
-	for _, batch := range slices.Compact(workspace.batches) {
-		writer.AddBatch(batch)
-	}
+	workspace.batches = table.batches.Write(writer, workspace.batches)
 
 	var definitions []byte
 	if table.startMark != table.endMark {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -114,7 +115,7 @@ func TestMalformedBatchHasNoEffect(t *testing.T) {
 			applied := computeDigest()
 			if _, err := row.Validate(command[row.BatchHeaderBytes:]); err != nil && replica.shared.Counters().MalformedBatches == 1 {
 				skippedCount++
-				if state := replica.FindBatch(row.BatchKey{}, 0); applied != initial || state == BatchApplied {
+				if state := replica.Batches().Find(row.BatchKey{}, 0); applied != initial || state == dedup.Applied {
 					t.Fatalf("offset %d: a skipped batch changed the digest from %v to %v, or left its ID (%v)", offset, initial, applied, state)
 				}
 			}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/sys/bitmix"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -192,10 +194,10 @@ func TestRepairWithUnreadableTombstonesGivesNoWrongAnswer(t *testing.T) {
 }
 
 func makeBatchKey(number uint64, maxTimestamp int64) row.BatchKey {
-	return row.BatchKey{ID: mixBits(2 * number), Content: mixBits(2*number + 1), MaxTimestamp: maxTimestamp}
+	return row.BatchKey{ID: bitmix.Mix(2 * number), Content: bitmix.Mix(2*number + 1), MaxTimestamp: maxTimestamp}
 }
 
-func (r *testReplica) requireBatchState(t *testing.T, key row.BatchKey, expected BatchState) {
+func (r *testReplica) requireBatchState(t *testing.T, key row.BatchKey, expected dedup.State) {
 	t.Helper()
 	if actual, err := r.lookUpBatch(key); err != nil || actual != expected {
 		t.Fatalf("batch %+v has state %d and error %v, expected state %d", key, actual, err, expected)
@@ -215,16 +217,16 @@ func TestRecentBatchIDsAreBoundedAndRetriesStayRecognized(t *testing.T) {
 	}
 	reused := makeBatchKey(batchCount-1, 0)
 	reused.Content++
-	replica.requireBatchState(t, reused, BatchConflict)
+	replica.requireBatchState(t, reused, dedup.Conflict)
 	requireNoError(t, replica.flushAll())
 	for _, current := range []*testReplica{replica, openReplica(t, fileSystem.Clone(), SharedOptions{Memory: memory.NewBudget(8 << 20)})} {
-		recent, budget := &current.shared.recent, current.shared.Memory()
-		if count := len(recent.current) + len(recent.previous); int64(count)*recentBatchBytes > budget.LimitBytes(memory.Series)/recentBatchesDivisor {
-			t.Fatalf("the table holds %d IDs", count)
+		recent, budget := current.shared.recent, current.shared.Memory()
+		if sizeBytes := recent.SizeBytes(); sizeBytes > budget.LimitBytes(memory.Series)/recentBatchesDivisor {
+			t.Fatalf("the table holds %d bytes of IDs", sizeBytes)
 		}
 		for number := uint64(0); number < batchCount; number += 97 {
-			current.requireBatchState(t, makeBatchKey(number, int64(number)<<20), BatchApplied)
-			current.requireBatchState(t, makeBatchKey(batchCount+number, int64(number)<<20), BatchAbsent)
+			current.requireBatchState(t, makeBatchKey(number, int64(number)<<20), dedup.Applied)
+			current.requireBatchState(t, makeBatchKey(batchCount+number, int64(number)<<20), dedup.Absent)
 		}
 	}
 }
@@ -241,19 +243,19 @@ func TestStuckFutureTimestampSearchesFewSegments(t *testing.T) {
 		for range batchesPerSegment {
 			number++
 			key := makeBatchKey(number, stuckTimestamp)
-			if replica.FindBatch(key, 0) == BatchNeedsDisk {
+			if replica.Batches().Find(key, 0) == dedup.NeedsDisk {
 				diskCount++
 			}
-			replica.requireBatchState(t, key, BatchAbsent)
+			replica.requireBatchState(t, key, dedup.Absent)
 			replica.applyNext(encodeNamedRows(row.BatchHeader{HasID: true, Key: key}, now.UnixNano(), "t0"))
 		}
 		requireNoError(t, replica.flushAll())
 	}
 	// One lookup extends the filter by each segment, and all go to disk until there is a filter.
-	if limit := segmentCount + minFilteredSegments*batchesPerSegment + int(number)/200; diskCount > limit {
+	if limit := segmentCount + dedup.MinFilteredSegments*batchesPerSegment + int(number)/200; diskCount > limit {
 		t.Fatalf("%d of %d new batches searched the disk, expected at most %d", diskCount, number, limit)
 	}
 	for ; number > 0; number -= min(number, 37) {
-		replica.requireBatchState(t, makeBatchKey(number, stuckTimestamp), BatchApplied)
+		replica.requireBatchState(t, makeBatchKey(number, stuckTimestamp), dedup.Applied)
 	}
 }

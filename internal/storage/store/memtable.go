@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"math"
 	"sync/atomic"
 	"unsafe"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/sys/publish"
 )
@@ -36,7 +36,7 @@ type memtable struct {
 	sourceLimit            uint32 // The IDs below it are defined.
 	sizeBytes              int64
 	times                  row.TimeRange
-	batches                batchSet
+	batches                dedup.Records
 	tombstones             []memtableTombstone
 	sources                []row.SourceID // Those with rows, in the order of their first rows.
 	// definedFields lists the series that the commands defined, in order. Only the writer uses it until the seal.
@@ -78,7 +78,7 @@ type memtableTombstone struct {
 func newMemtable(first topology.LogIndex, startMark catalog.Mark) *memtable {
 	return &memtable{
 		first: first, startMark: startMark, times: segment.NoTime, last: Position{Index: activeLast},
-		batches: batchSet{maxTimestamp: math.MinInt64, span: emptySpan},
+		batches: dedup.NewRecords(),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/columnar"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -149,7 +150,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 	}
 	header := segment.Header{First: math.MaxUint64, Floors: segment.NoFloors, PurgedFloors: job.floors}
 	flushSeconds := int64(math.MinInt64)
-	span := emptySpan
+	span := dedup.EmptySpan
 	for _, input := range inputs {
 		header.First, header.Last = min(header.First, input.First), input.Last
 		header.Floors, header.PurgedFloors = header.Floors.Raise(input.Floors), header.PurgedFloors.Raise(input.PurgedFloors)
@@ -161,7 +162,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		}
 		flushSeconds = max(flushSeconds, input.flushSeconds)
 		if len(input.BatchTimes) > 0 {
-			span = span.join(input.recentSpan)
+			span = span.Join(input.recentSpan)
 		}
 	}
 	if job.floors.Readings > job.floors.Rollups {
@@ -262,11 +263,11 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 		workspace.streams = append(workspace.streams, new(segmentStream))
 	}
 	streams := workspace.streams[:len(j.inputs)]
-	batchStreams := make([]*batchStream, len(streams))
+	batchInputs := make([]*dedup.MergeInput, len(streams))
 	var definitions [][]byte
 	for i, input := range j.inputs {
 		streams[i].reset(j, input, &workspace.decoder)
-		batchStreams[i] = &batchStream{reader: &streams[i].reader, keepIDs: j.store.isRecent(input)}
+		batchInputs[i] = &dedup.MergeInput{Reader: &streams[i].reader, KeepsIDs: dedup.IsRecent(input.flushSeconds, j.store.shared.options.Now())}
 		if encoded, err := input.ReadExtent(input.Definitions); err != nil {
 			return segment.Result{}, err
 		} else if len(encoded) > 0 {
@@ -287,7 +288,7 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 	if err := j.writeSources(ctx, workspace, streams); err != nil {
 		return segment.Result{}, err // The workspace is in an intermediate state, and is not reused.
 	}
-	if err := mergeBatches(writer, batchStreams, j.floors.Readings); err != nil {
+	if err := dedup.Merge(writer, batchInputs, j.floors.Readings); err != nil {
 		return segment.Result{}, err
 	}
 	for _, stream := range workspace.streams {

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 )
 
 const (
@@ -56,7 +57,7 @@ func (s *Store) planCompaction(current *version) []*storedSegment {
 		}
 	})
 	for rank, stored := range current.segments {
-		if inputs == nil && stored.HasBatchIDs && !s.isRecent(stored) && !stored.Damaged() {
+		if inputs == nil && stored.HasBatchIDs && !dedup.IsRecent(stored.flushSeconds, s.shared.options.Now()) && !stored.Damaged() {
 			inputs = current.segments[rank : rank+1]
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -24,16 +25,16 @@ func TestOmittedRowsAreFoundAfterAFlushAMergeAndAStart(t *testing.T) {
 	numbered, _ := replica.resolveNames(named)
 	requireOmissions := func(current *testReplica, event string) {
 		t.Helper()
-		for key, expected := range map[row.BatchKey]BatchState{header.Key: BatchPartial, complete.Key: BatchApplied, marked.Key: BatchApplied} {
+		for key, expected := range map[row.BatchKey]dedup.State{header.Key: dedup.Partial, complete.Key: dedup.Applied, marked.Key: dedup.Applied} {
 			state, err := current.lookUpBatch(key)
 			if err != nil || state != expected {
 				t.Fatalf("after %s, batch %d has state %d and error %v, expected state %d", event, key.ID, state, err, expected)
 			}
-			if isComplete, err := current.HasCompleteOmissions(key); err != nil || isComplete != (key == marked.Key) {
+			if isComplete, err := current.Batches().HasCompleteOmissions(key); err != nil || isComplete != (key == marked.Key) {
 				t.Fatalf("after %s, HasCompleteOmissions of batch %d = %t, %v", event, key.ID, isComplete, err)
 			}
 		}
-		ordinals, err := current.FindOmittedRows(header.Key, slices.Concat(named, numbered), current.Catalog())
+		ordinals, err := current.Batches().FindOmittedRows(header.Key, slices.Concat(named, numbered), current.Catalog())
 		if err != nil || !slices.Equal(ordinals, []int{1, 3}) {
 			t.Fatalf("after %s, the omitted rows are %v with error %v, expected [1 3]", event, ordinals, err)
 		}

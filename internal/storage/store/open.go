@@ -14,7 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
-	"github.com/juniper-grid/sensorlog/internal/sys/cache"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -39,7 +39,7 @@ func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenRepo
 	s := &Store{fileSystem: fileSystem, directory: directory, shared: shared, floors: segment.NoFloors}
 	s.definitionStep = &definitionStep{}
 	s.catalogState.lastStep = s.definitionStep
-	s.batchFilters = cache.New[int64, *tickFilter](shared.Memory(), 1)
+	s.batches = dedup.NewIndex(&batchLayers{store: s}, shared.recent, shared.Memory())
 	report, err := s.recoverState()
 	if err != nil {
 		return nil, OpenReport{}, fmt.Errorf("open store %s: %w", directory, err)
@@ -217,9 +217,11 @@ func (s *Store) loadCatalog(byFirst []*storedSegment, dropped series.Set) error 
 
 // readMetadata loads the segment's recent batch IDs, and returns its tombstones.
 func (s *Store) readMetadata(stored *storedSegment) ([]*segment.Tombstone, error) {
-	if err := s.loadRecentBatches(stored); err != nil {
+	span, err := s.shared.recent.LoadSegment(stored.File, stored.flushSeconds)
+	if err != nil {
 		return nil, err
 	}
+	stored.recentSpan = span
 	return stored.ReadTombstones()
 }
 

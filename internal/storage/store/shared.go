@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
@@ -63,7 +64,7 @@ type Shared struct {
 	cache   *segment.Cache
 	// maxWindowSpan is the longest range that a window holds. tailWindowSpan is what it holds of a longer, growing bucket.
 	maxWindowSpan, tailWindowSpan     int64
-	recent                            recentBatches
+	recent                            *dedup.RecentTable
 	selectors                         selectorCompiler
 	catalogBytes, freeingCatalogCount atomic.Int64
 
@@ -136,7 +137,7 @@ func NewShared(options SharedOptions) *Shared {
 		cache:         segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, DefaultMaxOpenFiles)),
 		maxWindowSpan: defaultMaxWindowSpan, tailWindowSpan: defaultTailWindowSpan,
 	}
-	shared.recent.initialize(options.Now, options.Memory)
+	shared.recent = dedup.NewRecentTable(options.Now, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)
 	return shared
 }
 

@@ -2,7 +2,7 @@
 // a manifest lists. docs/storage.md explains the design.
 //
 // A Store starts no goroutines and is deterministic. Apply, Seal and ReserveSeries are called by one goroutine
-// at a time. Flush, Merge, Compact, Scrub, Install, the download methods, FindBatchOnDisk, FindOmittedRows and the methods of
+// at a time. Flush, Merge, Compact, Scrub, Install, the download methods and the methods of
 // Reader do I/O. All other methods only take a mutex that is never held during I/O.
 package store
 
@@ -16,7 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
-	"github.com/juniper-grid/sensorlog/internal/sys/cache"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -35,8 +35,8 @@ type Store struct {
 	directory  string
 	shared     *Shared
 	// catalog changes under catalogState.mutex. A change that drops series also holds Store.mutex.
-	catalog      atomic.Pointer[catalog.Catalog]
-	batchFilters *cache.Cache[int64, *tickFilter] // By tick.
+	catalog atomic.Pointer[catalog.Catalog]
+	batches *dedup.Index
 
 	// The locks are taken in the order of their declaration.
 	mergeMutex   sync.Mutex

@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -194,27 +195,27 @@ func TestBatchIDsAcrossRestartMergeAndTime(t *testing.T) {
 			store.flush()
 		}
 	}
-	requireStates := func(expectedReuse BatchState) {
+	requireStates := func(expectedReuse dedup.State) {
 		t.Helper()
 		reused := makeKey(batchCount + 1)
 		reused.ID = 17
-		if actual := store.FindBatch(makeKey(batchCount+300), 0); actual != BatchAbsent {
+		if actual := store.Batches().Find(makeKey(batchCount+300), 0); actual != dedup.Absent {
 			t.Fatalf("a live batch has state %d, expected it absent without a disk lookup", actual)
 		}
-		for key, expected := range map[row.BatchKey]BatchState{makeKey(1): BatchApplied, makeKey(batchCount - 1): BatchApplied, reused: expectedReuse} {
+		for key, expected := range map[row.BatchKey]dedup.State{makeKey(1): dedup.Applied, makeKey(batchCount - 1): dedup.Applied, reused: expectedReuse} {
 			if actual, err := store.lookUpBatch(key); err != nil || actual != expected {
 				t.Fatalf("batch %+v has state %d and error %v, expected %d", key, actual, err, expected)
 			}
 		}
 	}
-	requireStates(BatchConflict)
-	now = now.Add(recentPeriod - time.Second)
+	requireStates(dedup.Conflict)
+	now = now.Add(dedup.RecentPeriod - time.Second)
 	store.testReplica = openReplica(t, store.fileSystem, options)
-	requireStates(BatchConflict)
-	now = now.Add(2 * recentPeriod)
-	requireStates(BatchAbsent)
+	requireStates(dedup.Conflict)
+	now = now.Add(2 * dedup.RecentPeriod)
+	requireStates(dedup.Absent)
 	requireNoError(t, store.Compact(t.Context()))
-	requireStates(BatchAbsent)
+	requireStates(dedup.Absent)
 	if actual := float64(store.Stats().SegmentBytes) / batchCount; actual > 8.3 {
 		t.Fatalf("a merged batch ID takes %.2f bytes, expected at most 8.3", actual)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 )
 
 const segmentSuffix = ".segment"
@@ -39,7 +40,7 @@ func (a *atomicIndex) Store(index topology.LogIndex) { a.value.Store(uint64(inde
 type storedSegment struct {
 	storedFile
 	flushSeconds int64 // The Unix time at which its newest entries were flushed.
-	recentSpan   recentSpan
+	recentSpan   dedup.Span
 	isFast       bool                           // This process wrote the file with codec.Fast.
 	outliers     atomic.Pointer[[]row.SourceID] // See findOutliers.
 
@@ -68,7 +69,7 @@ type version struct {
 	rollups  *rollupSet
 	files    []*storedFile // Of segments and rollups.
 	pendingTombstones
-	batchTimes batchTimeIndex
+	batchTimes dedup.TimeIndex
 	// timeBounds[i] is the greatest timestamp of the readings and archives in segments[:i+1].
 	timeBounds              []int64
 	durable                 Position
@@ -91,11 +92,12 @@ type version struct {
 
 func (s *Store) newVersion(segments []*storedSegment, rollups *rollupSet, pending pendingTombstones) *version {
 	next := &version{
-		segments: segments, pendingTombstones: pending, batchTimes: newBatchTimeIndex(segments),
+		segments: segments, pendingTombstones: pending,
 		floors: segment.NoFloors, purgedFloors: segment.NoFloors, newestTimestamp: math.MinInt64,
 	}
 	timeBound := int64(math.MinInt64)
-	for _, stored := range segments {
+	for rank, stored := range segments {
+		next.batchTimes = next.batchTimes.AddSegment(rank, &stored.Info, stored.recentSpan)
 		timeBound = max(timeBound, stored.Times.Max, stored.ArchiveTimes.Max)
 		next.timeBounds = append(next.timeBounds, timeBound)
 		next.durable, next.floors = stored.Last, next.floors.Raise(stored.Floors)
@@ -105,6 +107,7 @@ func (s *Store) newVersion(segments []*storedSegment, rollups *rollupSet, pendin
 		next.largestFileBytes = max(next.largestFileBytes, stored.Size)
 		next.readingCount += stored.ReadingCount
 	}
+	next.batchTimes.Sort()
 	next.addRollups(rollups)
 	s.updateMergeNeeds(next)
 	return next

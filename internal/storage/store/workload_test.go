@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -358,16 +359,16 @@ func (r *testReplica) installPinned(sender *Store, pinned *PinnedSegment) error 
 }
 
 // lookUpBatch resolves a batch key as a leader does.
-func (r *testReplica) lookUpBatch(key row.BatchKey) (BatchState, error) {
-	state := r.FindBatch(key, 0)
-	if state != BatchNeedsDisk {
+func (r *testReplica) lookUpBatch(key row.BatchKey) (dedup.State, error) {
+	state := r.Batches().Find(key, 0)
+	if state != dedup.NeedsDisk {
 		return state, nil
 	}
-	state, checkedThrough, err := r.FindBatchOnDisk(key)
-	if state != BatchAbsent || err != nil {
+	state, checkedThrough, err := r.Batches().FindOnDisk(key)
+	if state != dedup.Absent || err != nil {
 		return state, err
 	}
-	return r.FindBatch(key, checkedThrough), nil
+	return r.Batches().Find(key, checkedThrough), nil
 }
 
 // checkBatchIDs verifies that the replica knows exactly the retained IDs of the applied entries.
@@ -380,7 +381,7 @@ func (r *testReplica) checkBatchIDs(entries []testEntry, floor int64) error {
 		if err != nil {
 			return err
 		}
-		if (state == BatchApplied) != (topology.LogIndex(i) < r.applied) {
+		if (state == dedup.Applied) != (topology.LogIndex(i) < r.applied) {
 			return fmt.Errorf("the batch at index %d has state %d at applied index %d", i+1, state, r.applied)
 		}
 	}

@@ -1,4 +1,4 @@
-package store
+package dedup
 
 import (
 	"slices"
@@ -11,20 +11,20 @@ import (
 )
 
 const (
-	// recentPeriod is the least time for which the reuse of a batch ID with other content is detected, memory permitting.
-	recentPeriod = 10 * time.Minute
-	// recentBatchBytes is the most memory of one ID: its slot in a map that has just grown, and its element of loaded.
-	recentBatchBytes = 48
+	// RecentPeriod is the least time for which the reuse of a batch ID with other content is detected, memory permitting.
+	RecentPeriod = 10 * time.Minute
+	// recentIDBytes is the most memory of one ID: its slot in a map that has just grown, and its element of loaded.
+	recentIDBytes = 48
 	// maxGenerationSize limits the time that a start takes to refill the table, whatever the memory limit.
 	maxGenerationSize = 2 << 20
 	// chargeStepCount is the number of IDs that are charged at a time.
 	chargeStepCount = 1024
 )
 
-// recentBatches holds the IDs that any shard of the node applied in the current and the previous generation.
-// A generation lasts recentPeriod or longer, unless it fills up. The table also proves that a young segment lacks
+// RecentTable holds the IDs that any shard of the node applied in the current and the previous generation.
+// A generation lasts RecentPeriod or longer, unless it fills up. The table also proves that a young segment lacks
 // an ID; without that proof a lookup reads the segment, so the table's size never affects at-most-once.
-type recentBatches struct {
+type RecentTable struct {
 	mutex             sync.Mutex
 	now               func() time.Time
 	generation        uint64 // Starts at 1.
@@ -52,40 +52,54 @@ func computeSequence(generation uint64, ordinal uint32) uint64 {
 	return generation<<32 | uint64(ordinal)
 }
 
-// recentSpan relates a set of batches to recentBatches. The zero value proves nothing.
-type recentSpan struct {
+// Span relates a set of batches to RecentTable. The zero value proves nothing.
+type Span struct {
 	firstGeneration uint64 // Each batch of the set was added in this generation or later.
 	lastSequence    uint64 // No batch of the set has a greater sequence.
 }
 
-func (s recentSpan) join(other recentSpan) recentSpan {
-	return recentSpan{min(s.firstGeneration, other.firstGeneration), max(s.lastSequence, other.lastSequence)}
+// Join returns the span of the union of two sets.
+func (s Span) Join(other Span) Span {
+	return Span{min(s.firstGeneration, other.firstGeneration), max(s.lastSequence, other.lastSequence)}
 }
 
-// emptySpan is the identity of join.
-var emptySpan = recentSpan{firstGeneration: ^uint64(0) - 1}
+// EmptySpan is the span of no batches, and the identity of Join.
+var EmptySpan = Span{firstGeneration: ^uint64(0) - 1}
 
-func (r *recentBatches) initialize(now func() time.Time, budget *memory.Budget) {
-	r.now, r.generation, r.generationStart, r.current = now, 1, now(), map[uint64]recentBatch{}
-	limitBytes := budget.LimitBytes(memory.Series) / recentBatchesDivisor
-	r.generationSize = int(max(1, min(limitBytes/(2*recentBatchBytes), maxGenerationSize)))
-	r.reservation = budget.NewReservation(memory.Series)
+// NewRecentTable returns the table of a node. It charges at most limitBytes to the class memory.Series of budget.
+func NewRecentTable(now func() time.Time, budget *memory.Budget, limitBytes int64) *RecentTable {
+	return &RecentTable{
+		now: now, generation: 1, generationStart: now(), current: map[uint64]recentBatch{},
+		generationSize: int(max(1, min(limitBytes/(2*recentIDBytes), maxGenerationSize))),
+		reservation:    budget.NewReservation(memory.Series),
+	}
 }
 
-func (r *recentBatches) isFull() bool {
+// SizeBytes returns an upper bound on the memory of the IDs.
+func (r *RecentTable) SizeBytes() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.computeSizeBytes()
+}
+
+func (r *RecentTable) computeSizeBytes() int64 {
+	return recentIDBytes * int64(len(r.current)+len(r.previous))
+}
+
+func (r *RecentTable) isFull() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return len(r.current) >= r.generationSize
 }
 
 // expire begins a generation if the current one has ended.
-func (r *recentBatches) expire() {
+func (r *RecentTable) expire() {
 	now := r.now()
 	switch age := now.Sub(r.generationStart); {
-	case age >= 2*recentPeriod:
+	case age >= 2*RecentPeriod:
 		r.generation += 2
 		r.previous = nil
-	case age >= recentPeriod || len(r.current) >= r.generationSize:
+	case age >= RecentPeriod || len(r.current) >= r.generationSize:
 		r.generation++
 		r.previous = r.current
 	default:
@@ -95,12 +109,12 @@ func (r *recentBatches) expire() {
 	r.chargeMemory()
 }
 
-func (r *recentBatches) chargeMemory() {
-	r.reservation.Resize(recentBatchBytes * int64(len(r.current)+len(r.previous)))
+func (r *RecentTable) chargeMemory() {
+	r.reservation.Resize(r.computeSizeBytes())
 }
 
 // add records an applied batch, and returns the span of the set that holds only it.
-func (r *recentBatches) add(id, content uint64) recentSpan {
+func (r *RecentTable) add(id, content uint64) Span {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	batch, found := r.current[id]
@@ -108,10 +122,10 @@ func (r *recentBatches) add(id, content uint64) recentSpan {
 		r.expire()
 		batch = r.insert(id, content)
 	}
-	return recentSpan{firstGeneration: r.generation, lastSequence: computeSequence(r.generation, batch.ordinal)}
+	return Span{firstGeneration: r.generation, lastSequence: computeSequence(r.generation, batch.ordinal)}
 }
 
-func (r *recentBatches) insert(id, content uint64) recentBatch {
+func (r *RecentTable) insert(id, content uint64) recentBatch {
 	batch, found := r.current[id]
 	if _, isOld := r.previous[id]; !found && !isOld {
 		batch.ordinal = uint32(len(r.current) + 1)
@@ -125,7 +139,7 @@ func (r *recentBatches) insert(id, content uint64) recentBatch {
 }
 
 // load records ascending batch records of a segment, and returns their span.
-func (r *recentBatches) load(batches []segment.Batch) recentSpan {
+func (r *RecentTable) load(batches []segment.Batch) Span {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.expire()
@@ -155,10 +169,10 @@ func (r *recentBatches) load(batches []segment.Batch) recentSpan {
 			r.loaded[tick] = contents
 		}
 	}
-	return recentSpan{firstGeneration: firstGeneration, lastSequence: computeSequence(r.generation, uint32(len(r.current)))}
+	return Span{firstGeneration: firstGeneration, lastSequence: computeSequence(r.generation, uint32(len(r.current)))}
 }
 
-func (r *recentBatches) find(key row.BatchKey) recentLookup {
+func (r *RecentTable) find(key row.BatchKey) recentLookup {
 	generation := r.generation
 	batch, found := r.current[key.ID]
 	if !found {
@@ -173,14 +187,14 @@ func (r *recentBatches) find(key row.BatchKey) recentLookup {
 	}
 }
 
-// recentLookup is what recentBatches knows about one key.
+// recentLookup is what RecentTable knows about one key.
 type recentLookup struct {
 	generation uint64
 	sequence   uint64 // The greatest value if the ID is absent.
 	conflict   bool
 }
 
-func (r *recentBatches) lookup(key row.BatchKey) recentLookup {
+func (r *RecentTable) lookup(key row.BatchKey) recentLookup {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result := r.find(key)
@@ -192,6 +206,39 @@ func (r *recentBatches) lookup(key row.BatchKey) recentLookup {
 }
 
 // excludes reports whether the key is certainly not in the set with the given span.
-func (l recentLookup) excludes(span recentSpan) bool {
+func (l recentLookup) excludes(span Span) bool {
 	return span.firstGeneration != 0 && span.firstGeneration+1 >= l.generation && l.sequence > span.lastSequence
 }
+
+// IsRecent reports whether a segment that was flushed at the Unix time flushSeconds can hold a batch whose ID must still be
+// known at now. A merge keeps the ID hashes of such a segment, and a start loads them.
+func IsRecent(flushSeconds int64, now time.Time) bool {
+	return now.Sub(time.Unix(flushSeconds+1, 0)) < RecentPeriod
+}
+
+// LoadSegment adds the IDs of a recent segment to the table, and returns the segment's span. It evicts no ID to make
+// room, and so takes bounded time. If it leaves an ID out, it returns the zero Span.
+func (r *RecentTable) LoadSegment(file *segment.File, flushSeconds int64) (Span, error) {
+	if !file.HasBatchIDs || !IsRecent(flushSeconds, r.now()) {
+		return Span{}, nil
+	}
+	var reader segment.Reader
+	reader.Reset(file, nil, segment.SequentialAccess)
+	var batches []segment.Batch
+	span := EmptySpan
+	for chunk := range file.BatchChunkCount() {
+		if r.isFull() {
+			return Span{}, nil
+		}
+		var err error
+		batches, err = reader.ReadBatches(batches[:0], chunk)
+		if err != nil {
+			return Span{}, err
+		}
+		span = span.Join(r.load(batches))
+	}
+	return span, nil
+}
+
+// GenerationSize returns the number of IDs that fills a generation.
+func (r *RecentTable) GenerationSize() int { return r.generationSize }

@@ -1,0 +1,54 @@
+package dedup
+
+import "github.com/juniper-grid/sensorlog/internal/storage/segment"
+
+// MergeInput is a segment whose batch records Merge reads.
+type MergeInput struct {
+	Reader *segment.Reader
+	// KeepsIDs keeps the ID hashes, which only a recent segment needs; see IsRecent.
+	KeepsIDs bool
+
+	nextChunk int
+	buffer    []segment.Batch
+	pending   []segment.Batch
+}
+
+func (m *MergeInput) refill() (err error) {
+	for err == nil && len(m.pending) == 0 && m.nextChunk < m.Reader.File().BatchChunkCount() {
+		m.buffer, err = m.Reader.ReadBatches(m.buffer[:0], m.nextChunk)
+		m.pending = m.buffer
+		m.nextChunk++
+	}
+	return err
+}
+
+// Merge writes the union of the records of inputs, which ascend by age, without those below floor.
+func Merge(writer *segment.Writer, inputs []*MergeInput, floor int64) error {
+	var previous segment.Batch
+	for written := false; ; {
+		var least *MergeInput
+		for _, input := range inputs {
+			if len(input.pending) == 0 {
+				if err := input.refill(); err != nil {
+					return err
+				}
+			}
+			// Of equal records the newest comes first, because it may have to keep its ID.
+			if len(input.pending) > 0 && (least == nil || segment.CompareBatches(input.pending[0], least.pending[0]) <= 0) {
+				least = input
+			}
+		}
+		if least == nil {
+			return nil
+		}
+		batch := least.pending[0]
+		least.pending = least.pending[1:]
+		if batch.IsBelow(floor) || written && segment.CompareBatches(previous, batch) == 0 {
+			continue
+		}
+		batch.HasID = batch.HasID && least.KeepsIDs
+		writer.AddBatch(batch)
+		previous = batch
+		written = true
+	}
+}

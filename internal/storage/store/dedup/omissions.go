@@ -1,0 +1,124 @@
+package dedup
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+// A batch that was applied without some of its rows has further batch records under the same tick: one for each
+// omitted row, and one with partialFingerprint. They are flushed, merged, transferred and expired with the batch's own.
+
+// partialFingerprint derives the record which says that a batch has omitted rows.
+const partialFingerprint = 0
+
+// completeFingerprint derives the record of row.BatchHeader.HasCompleteOmissions.
+const completeFingerprint = 2
+
+func deriveOmissionKey(key row.BatchKey, fingerprint uint64) row.BatchKey {
+	var encoded [8]byte
+	binary.LittleEndian.PutUint64(encoded[:], fingerprint)
+	key.Content = xxh3.HashSeed(encoded[:], key.Content)
+	return key
+}
+
+// FindOmittedRows returns the ordinals of the rows that the applied batch with key has omitted.
+// The rows have passed CheckIDs with names as the store's catalog. It may read segments.
+func (x *Index) FindOmittedRows(key row.BatchKey, rows []byte, names *catalog.Catalog) (ordinals []int, err error) {
+	var fingerprints row.Fingerprints
+	for len(rows) > 0 {
+		var encoded row.Row
+		encoded, rows = row.NextRow(rows)
+		fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, names))
+	}
+	return x.FindOmissions(key, fingerprints)
+}
+
+// FindOmissions returns the ordinals of the fingerprints that the applied batch with key has omitted. It may read segments.
+func (x *Index) FindOmissions(key row.BatchKey, fingerprints row.Fingerprints) (ordinals []int, err error) {
+	var contents []uint64
+	isOmitted := map[uint64]bool{}
+	for index := range fingerprints.Len() {
+		content := deriveOmissionKey(key, fingerprints.At(index)).Content
+		contents = append(contents, content)
+		isOmitted[content] = false
+	}
+	err = x.visitRecordsNear(deriveOmissionKey(key, partialFingerprint), func(record segment.Batch) {
+		if _, isCandidate := isOmitted[record.Content]; isCandidate {
+			isOmitted[record.Content] = true
+		}
+	})
+	for ordinal, content := range contents {
+		if isOmitted[content] {
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	return ordinals, err
+}
+
+// IsCanceled reports whether the applied batch with key has row.CancellationFingerprint. It may read segments.
+func (x *Index) IsCanceled(key row.BatchKey) (isCanceled bool, err error) {
+	content := deriveOmissionKey(key, row.CancellationFingerprint).Content
+	err = x.visitRecordsNear(deriveOmissionKey(key, partialFingerprint), func(record segment.Batch) {
+		isCanceled = isCanceled || record.Content == content
+	})
+	return isCanceled, err
+}
+
+// HasCompleteOmissions reports whether the applied batch with key has the record of completeFingerprint. It may read segments.
+func (x *Index) HasCompleteOmissions(key row.BatchKey) (isComplete bool, err error) {
+	err = x.visitRecordsNear(deriveOmissionKey(key, completeFingerprint), func(segment.Batch) { isComplete = true })
+	return isComplete, err
+}
+
+func fingerprintRow(encoded row.Row, names *catalog.Catalog) uint64 {
+	if encoded.Named() {
+		return row.FingerprintNamedRow(encoded)
+	}
+	fingerprint := row.NewFingerprint(names.SourceKey(encoded.Source()), encoded.Timestamp())
+	for cursor := encoded.Values(); cursor.Next(); {
+		fingerprint.AddField([]byte(names.FieldName(encoded.Source(), cursor.Field)))
+	}
+	return fingerprint.Sum
+}
+
+// visitRecordsNear visits at least the batch records that share a tick and a memtable or segment with that of key.
+// It visits none if key has no record.
+func (x *Index) visitRecordsNear(key row.BatchKey, visit func(segment.Batch)) error {
+	// Memtables come first, because a flush moves records from them to the segments.
+	if records := x.findMemtableRecords(key); records != nil {
+		for _, record := range records {
+			visit(record)
+		}
+		return nil
+	}
+	segments := x.layers.PinSegments()
+	defer segments.Release()
+	for rank := range segments.Times().findSegments(key.MaxTimestamp, 0) {
+		isFound, err := segments.OpenSegment(rank).HasBatch(key)
+		if err != nil {
+			return err
+		}
+		if isFound {
+			return segments.OpenSegment(rank).VisitBatches(segment.NewBatch(key).Tick(), visit)
+		}
+	}
+	return nil
+}
+
+// findMemtableRecords returns the records of the memtable that has key, or nil. Records are only ever appended.
+func (x *Index) findMemtableRecords(key row.BatchKey) []segment.Batch {
+	memtables, _ := x.layers.LockLayers()
+	defer x.layers.UnlockLayers()
+	recent := x.recent.lookup(key)
+	for _, memtable := range memtables {
+		if memtable.contains(key, recent) {
+			return memtable.records
+		}
+	}
+	return nil
+}
