@@ -20,7 +20,7 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 		s.applyMaintenance(index, command)
 		return nil
 	}
-	s.active.prefetchSlots(command[min(len(command), row.BatchHeaderBytes):])
+	s.active.PrefetchSlots(command[min(len(command), row.BatchHeaderBytes):])
 	header, rows, err := row.ParseCheckedBatch(command)
 	if err != nil {
 		s.shared.malformedBatches.Add(1)
@@ -32,12 +32,11 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 		rows, resolution = s.resolveNames(rows)
 	}
 	s.mutex.Lock()
-	undefinedCount := s.active.addRows(rows, s.catalog.Load(), s.floors.Readings)
+	undefinedCount := s.active.AddRows(rows, s.catalog.Load(), s.floors.Readings)
 	s.definitionStep = s.catalogState.lastStep // Only this goroutine, or an install instead of it, changes that.
 	if header.HasID {
 		recordsCompleteness := header.HasCompleteOmissions && s.shared.NeedsCompletenessRecord(header)
-		recordCount := s.active.batches.Add(s.shared.recent, header.Key, row.ParseOmissions(command).Fingerprints, recordsCompleteness)
-		s.active.sizeBytes += batchOverheadBytes * int64(recordCount)
+		s.active.AddBatch(s.shared.recent, header.Key, row.ParseOmissions(command).Fingerprints, recordsCompleteness)
 	}
 	s.mutex.Unlock()
 	if undefinedCount > 0 { // Only a leader before 0.5.0 appends them.
@@ -74,7 +73,7 @@ func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 	defer s.catalogState.mutex.Unlock()
 	definitions := s.catalog.Load()
 	startMark := definitions.Mark()
-	startCount := len(s.active.definedFields)
+	startCount := len(s.active.DefinedFields)
 	for unprefetched := rows; len(rows) > 0; {
 		if len(rows) == len(unprefetched) {
 			unprefetched = definitions.PrefetchSources(rows)
@@ -90,14 +89,14 @@ func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 		oldCount := row.FieldIndex(definitions.FieldCount(source))
 		workspace.fields = definitions.DefineFields(workspace.fields[:0], source, names)
 		if newCount := row.FieldIndex(definitions.FieldCount(source)); newCount > oldCount {
-			s.active.definedFields = append(s.active.definedFields, series.Range{First: series.MakeID(source, oldCount), Last: series.MakeID(source, newCount-1)})
+			s.active.DefinedFields = append(s.active.DefinedFields, series.Range{First: series.MakeID(source, oldCount), Last: series.MakeID(source, newCount-1)})
 		}
 		numbered = row.AppendResolvedRow(numbered, encoded, source, workspace.fields)
 		resolution = row.AppendResolution(resolution, source, workspace.fields)
 	}
 	if definitions.Mark() != startMark {
 		s.chargeCatalog()
-		s.addDefinitionStep(&definitionStep{fields: slices.Clone(s.active.definedFields[startCount:])})
+		s.addDefinitionStep(&definitionStep{fields: slices.Clone(s.active.DefinedFields[startCount:])})
 	}
 	workspace.numbered = numbered
 	workspace.resolution = resolution

@@ -32,9 +32,9 @@ func (l *batchLayers) LockLayers() ([]*dedup.Records, dedup.TimeIndex) {
 	s := l.store
 	s.mutex.Lock()
 	for _, table := range s.frozen {
-		l.memtables = append(l.memtables, &table.batches)
+		l.memtables = append(l.memtables, &table.Batches)
 	}
-	l.memtables = append(l.memtables, &s.active.batches)
+	l.memtables = append(l.memtables, &s.active.Batches)
 	return l.memtables, s.version.batchTimes
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/bitmix"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/tools/generator"
@@ -95,7 +96,7 @@ func (l *shardLoader) generateCommands(maxBytes int64) (commands [][]byte) {
 			if i == 0 || generated.Turbine != l.batch.Rows[i-1].Turbine {
 				key := row.BatchKey{ID: l.random.Uint64(), Content: l.random.Uint64(), MaxTimestamp: l.now}
 				commands = append(commands, row.AppendBatchHeader(nil, row.BatchHeader{Key: key, HasID: l.fleet.BatchIDs}))
-				maxBytes, l.batchCount = maxBytes-commandOverheadBytes, l.batchCount+1
+				maxBytes, l.batchCount = maxBytes-memtable.CommandOverheadBytes, l.batchCount+1
 			}
 			var key []byte
 			for _, tag := range generated.AppendTags(nil) {
@@ -111,7 +112,7 @@ func (l *shardLoader) generateCommands(maxBytes int64) (commands [][]byte) {
 				header.HasNamedRows = true
 				row.PutBatchHeader(command, header)
 			}
-			commands[len(commands)-1], maxBytes = command, maxBytes-int64(len(command)-len(previous)+rowOverheadBytes)
+			commands[len(commands)-1], maxBytes = command, maxBytes-int64(len(command)-len(previous)+memtable.RowOverheadBytes)
 		}
 		l.readingCount += int64(l.batch.ReadingCount)
 	}

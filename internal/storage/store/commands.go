@@ -138,5 +138,5 @@ func (s *Store) applyRetention(arguments *segment.Parser) {
 	defer s.mutex.Unlock()
 	s.floors = s.floors.Raise(floors)
 	s.floors.Rollups = min(s.floors.Rollups, s.floors.Readings)
-	s.active.sizeBytes += commandOverheadBytes
+	s.active.ChargeCommand(0)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
@@ -72,7 +73,7 @@ func (s *Store) compactCatalog() {
 	dropIndex, original := state.dropIndex, s.catalog.Load()
 	state.mutex.Unlock()
 	s.mutex.Lock()
-	firstUnflushedIndex := s.findOldestMemtable().first
+	firstUnflushedIndex := s.findOldestMemtable().First
 	s.mutex.Unlock()
 	if dropIndex == 0 || dropIndex >= firstUnflushedIndex {
 		return
@@ -89,7 +90,7 @@ func (s *Store) compactCatalog() {
 }
 
 // findOldestMemtable requires Store.mutex.
-func (s *Store) findOldestMemtable() *memtable {
+func (s *Store) findOldestMemtable() *memtable.Table {
 	if len(s.frozen) > 0 {
 		return s.frozen[0]
 	}

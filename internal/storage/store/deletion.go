@@ -263,7 +263,6 @@ func (s *Store) addTombstone(index topology.LogIndex, tombstone *segment.Tombsto
 	tombstone.Floor = s.floors.Readings
 	tombstone.Times = alignDeletion(tombstone.Times, tombstone.Floor)
 	if len(tombstone.Dropped) > 0 || len(tombstone.Series) > 0 && tombstone.Times.Min <= tombstone.Times.Max {
-		s.active.tombstones = append(slices.Clip(s.active.tombstones), memtableTombstone{tombstone, s.active.rowCount, previous})
-		s.active.sizeBytes += tombstone.SizeBytes()
+		s.active.AddTombstone(tombstone, previous)
 	}
 }

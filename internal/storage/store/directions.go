@@ -100,7 +100,7 @@ func (s *Store) applyDirections(directions Directions) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.directions = s.directions.replaceWith(directions, s.floors.Readings)
-	s.active.sizeBytes += commandOverheadBytes
+	s.active.ChargeCommand(0)
 }
 
 // Directions returns the declaration in force.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
 )
 
@@ -72,7 +73,7 @@ func (s *Store) Install(download *Download, applied Position) error {
 		return func() {
 			s.catalog.Store(names)
 			s.chargeCatalog()
-			s.active = newMemtable(s.version.durable.Index+1, names.Mark())
+			s.active = memtable.New(s.version.durable.Index+1, names.Mark())
 			s.cache = nil
 			s.definitionStep = s.catalogState.lastStep
 			s.directions = Directions(s.version.directions)

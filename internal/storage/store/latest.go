@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
 const (
@@ -172,8 +173,8 @@ func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRan
 func (r *Reader) mayHaveOlderLayer(times row.TimeRange) bool {
 	memtables := r.snapshot.memtables
 	for index := range len(memtables) - 1 {
-		number := memtables[index].findNewestRow(r.source)
-		if number != 0 && memtables[index].table.links.at(number).maxTimestamp >= times.Min {
+		number := memtables[index].FindNewestRow(r.source)
+		if number != 0 && memtables[index].Link(number).MaxTimestamp >= times.Min {
 			return true
 		}
 	}
@@ -252,11 +253,11 @@ func (r *Reader) searchLayers(after searchPosition) error {
 	open := search.computeOpenRange()
 	for i := len(r.snapshot.memtables) - 1; i >= 0; i-- {
 		view := &r.snapshot.memtables[i]
-		if view.table.first == after.first {
+		if view.Table.First == after.first {
 			r.searchMemtable(view, open, after.rowCount, math.MaxInt)
 			return nil
 		}
-		if view.times.Overlaps(open) {
+		if view.Times.Overlaps(open) {
 			open, _ = r.searchMemtable(view, open, 0, math.MaxInt)
 		}
 	}
@@ -277,32 +278,32 @@ func (r *Reader) searchLayers(after searchPosition) error {
 
 // searchMemtable updates the candidates from the rows within open after the first skippedRows, and returns the new open range.
 // It stops unfinished after maxRows rows.
-func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange, skippedRows uint32, maxRows int) (_ row.TimeRange, isFinished bool) {
+func (r *Reader) searchMemtable(view *memtable.View, open row.TimeRange, skippedRows uint32, maxRows int) (_ row.TimeRange, isFinished bool) {
 	search := &r.latest
 	for i := range search.candidates {
 		search.candidates[i].rowNumber = 0
 	}
-	for number := view.findNewestRow(r.source); number > skippedRows; {
-		link := view.table.links.at(number)
-		if link.maxTimestamp < open.Min {
+	for number := view.FindNewestRow(r.source); number > skippedRows; {
+		link := view.Link(number)
+		if link.MaxTimestamp < open.Min {
 			break
 		}
 		if maxRows == 0 {
 			return open, false
 		}
 		maxRows--
-		if encoded := view.readRow(link); open.Contains(encoded.Timestamp()) {
+		if encoded := view.ReadRow(link); open.Contains(encoded.Timestamp()) {
 			isImproved := r.searchRow(view, number, encoded)
 			if isImproved {
 				open = search.computeOpenRange()
 			}
 		}
-		number = link.previous
+		number = link.Previous
 	}
 	return open, true
 }
 
-func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (improved bool) {
+func (r *Reader) searchRow(view *memtable.View, number uint32, encoded row.Row) (improved bool) {
 	search := &r.latest
 	timestamp := encoded.Timestamp()
 	if len(search.fields) <= maxLookupFields {
@@ -340,13 +341,13 @@ func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (
 }
 
 // isValueDeleted reports whether a tombstone hides a value of the current source in the view's row with the given number.
-func (r *Reader) isValueDeleted(view *memtableView, number uint32, field row.FieldIndex, timestamp int64) bool {
-	if len(r.tombstones) == 0 && len(view.tombstones) == 0 {
+func (r *Reader) isValueDeleted(view *memtable.View, number uint32, field row.FieldIndex, timestamp int64) bool {
+	if len(r.tombstones) == 0 && len(view.Tombstones) == 0 {
 		return false
 	}
 	search := &r.latest
-	search.deleted = r.appendDeleted(search.deleted[:0], field, view.lastIndex)
-	return isDeleted(view.tombstones, number, r.source, field, timestamp) ||
+	search.deleted = r.appendDeleted(search.deleted[:0], field, view.LastIndex)
+	return view.HidesValue(number, r.source, field, timestamp) ||
 		slices.ContainsFunc(search.deleted, row.TimeRange{Min: timestamp, Max: timestamp}.Overlaps)
 }
 
@@ -375,8 +376,8 @@ func (r *Reader) searchSegment(source *fragment) error {
 
 // findLiveStart returns the timestamp before which the end of a range makes a query historical: the newest rows are after it.
 func (s *Snapshot) findLiveStart() int64 {
-	if view := s.findActiveView(); view.rowCount > 0 {
-		return view.readRow(view.table.links.at(1)).Timestamp()
+	if view := s.findActiveView(); view.RowCount > 0 {
+		return view.ReadRow(view.Link(1)).Timestamp()
 	}
 	return s.findNewestTimestamp()
 }

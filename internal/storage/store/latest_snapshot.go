@@ -1,11 +1,13 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 )
 
@@ -29,7 +31,7 @@ func (r latestSnapshot) ListRows(source row.SourceID, after searchPosition, skip
 	r.latest.dropRows()
 	last := after.rowCount
 	for index := range views {
-		isListed := r.listMemtableRows(&views[index], views[index].findNewestRow(source), last, skipsOlder)
+		isListed := r.listMemtableRows(&views[index], views[index].FindNewestRow(source), last, skipsOlder)
 		if !isListed {
 			return nil, false
 		}
@@ -39,12 +41,12 @@ func (r latestSnapshot) ListRows(source row.SourceID, after searchPosition, skip
 }
 
 // listMemtableRows appends the chain of rows after the one numbered last, through newest, to r.latest.rows.
-func (r latestSnapshot) listMemtableRows(view *memtableView, newest, last uint32, skipsOlder bool) (isListed bool) {
+func (r latestSnapshot) listMemtableRows(view *memtable.View, newest, last uint32, skipsOlder bool) (isListed bool) {
 	if newest <= last {
 		return true
 	}
-	if link := view.table.links.at(newest); skipsOlder && view.readRow(link).Timestamp() == link.maxTimestamp {
-		r.latest.rows = append(r.latest.rows, view.readRow(link))
+	if link := view.Link(newest); skipsOlder && view.ReadRow(link).Timestamp() == link.MaxTimestamp {
+		r.latest.rows = append(r.latest.rows, view.ReadRow(link))
 		return true
 	}
 	rows := r.latest.rows
@@ -54,11 +56,11 @@ func (r latestSnapshot) listMemtableRows(view *memtableView, newest, last uint32
 			r.latest.rows = rows
 			return false
 		}
-		link := view.table.links.at(number)
-		rest := (*view.table.commands.at(link.command))[link.offset:]
-		prefetch.Slice(rest[:min(len(rest), prefetchedRowBytes)])
+		link := view.Link(number)
+		rest := view.LocateRow(link, math.MaxInt)
+		prefetch.Slice(rest[:min(len(rest), memtable.PrefetchedRowBytes)])
 		rows = append(rows, rest)
-		number = link.previous
+		number = link.Previous
 	}
 	// Each row misses the processor's cache, and in a loop of their own the misses overlap.
 	for index := first; index < len(rows); index++ {

@@ -76,7 +76,7 @@ func (s *Store) defineMarker(key []byte) {
 	s.chargeCatalog()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.active.sizeBytes += commandOverheadBytes + int64(len(key))
+	s.active.ChargeCommand(len(key))
 }
 
 // IsWrite reports whether command only adds rows or markers.

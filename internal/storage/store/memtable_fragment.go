@@ -6,6 +6,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/columnar"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 
 // pendingRows are the rows of a memtable's fragment that its blocks do not hold yet.
 type pendingRows struct {
-	view       *memtableView
+	view       *memtable.View
 	fields     []row.FieldIndex // See memtableView.copyRows.
 	fieldCount int
 	entries    []columnar.Entry // Ordered by timestamp, and then by log position.
@@ -25,13 +26,13 @@ type pendingRows struct {
 }
 
 // addMemtableFragment adds the current source's fragment in a memtable, unless it has none of the fields within times.
-func (r *Reader) addMemtableFragment(rank int, view *memtableView, fields []row.FieldIndex, times row.TimeRange) {
+func (r *Reader) addMemtableFragment(rank int, view *memtable.View, fields []row.FieldIndex, times row.TimeRange) {
 	fieldCount := r.snapshot.Catalog().FieldCount(r.source)
 	if len(fields) > maxLookupFields || 2*len(fields) > fieldCount {
 		fields = nil
 	}
-	added := r.addFragment(rank, times, view.lastIndex)
-	entries := view.listRows(added.pending.entries, &r.transposer.Rows, r.source, times)
+	added := r.addFragment(rank, times, view.LastIndex)
+	entries := view.ListRows(added.pending.entries, &r.transposer.Rows, r.source, times)
 	added.pending = pendingRows{view: view, fields: fields, fieldCount: fieldCount, entries: entries}
 	isAdded := r.transposePendingRows(added)
 	if isAdded {
@@ -49,9 +50,9 @@ func (r *Reader) transposePendingRows(target *fragment) bool {
 		if pending.next == len(pending.entries) {
 			return false
 		}
-		pending.next += pending.view.copyRows(rows, pending.entries[pending.next:], pending.fields, maxTransposedBytes)
+		pending.next += pending.view.CopyRows(rows, pending.entries[pending.next:], pending.fields, maxTransposedBytes)
 	}
-	r.transposer.Begin(pending.fieldCount, pending.fields, pending.view.findDeletions(r.source))
+	r.transposer.Begin(pending.fieldCount, pending.fields, pending.view.FindDeletions(r.source))
 	for {
 		count := len(target.blocks)
 		target.blocks = slices.Grow(target.blocks, 1)

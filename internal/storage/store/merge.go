@@ -284,7 +284,8 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 	}
 
 	writer := &workspace.writer
-	j.store.shared.resetWriter(writer, file, header, j.effort)
+	writer.SharesTimestamps = true
+	writer.Reset(file, header, j.effort)
 	if err := j.writeSources(ctx, workspace, streams); err != nil {
 		return segment.Result{}, err // The workspace is in an intermediate state, and is not reused.
 	}

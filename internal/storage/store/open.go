@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -104,7 +105,7 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 	s.setVersion(current)
 	s.directions = Directions(current.directions)
 	s.chargeCatalog()
-	s.active = newMemtable(s.version.durable.Index+1, s.Catalog().Mark())
+	s.active = memtable.New(s.version.durable.Index+1, s.Catalog().Mark())
 	return report, nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/cache"
 )
 
@@ -51,9 +52,9 @@ func (p searchPosition) IsAfter(other searchPosition) bool {
 }
 
 // listMemtablesFrom returns the memtable of position and all later ones, or nil if that one has been flushed.
-func (s *Snapshot) listMemtablesFrom(position searchPosition) []memtableView {
+func (s *Snapshot) listMemtablesFrom(position searchPosition) []memtable.View {
 	for i := len(s.memtables) - 1; i >= 0; i-- {
-		if s.memtables[i].table.first == position.first {
+		if s.memtables[i].Table.First == position.first {
 			return s.memtables[i:]
 		}
 	}
@@ -62,7 +63,7 @@ func (s *Snapshot) listMemtablesFrom(position searchPosition) []memtableView {
 
 // advanceCaches moves the cache entries that are in use past a frozen memtable before its flush ends. Afterward, each
 // would have to decode its source from the new segment, and could not tell which readings there it already has.
-func (s *Store) advanceCaches(table *memtable) {
+func (s *Store) advanceCaches(table *memtable.Table) {
 	s.mutex.Lock()
 	isUnused := s.cache == nil
 	s.mutex.Unlock()
@@ -72,6 +73,6 @@ func (s *Store) advanceCaches(table *memtable) {
 	snapshot := s.Snapshot()
 	defer snapshot.Release()
 	reader := snapshot.NewReader()
-	snapshot.cache.latest.AdvanceEntries(latestSnapshot{reader}, func(position searchPosition) bool { return position.first == table.first })
-	reader.advanceWindows(table.first)
+	snapshot.cache.latest.AdvanceEntries(latestSnapshot{reader}, func(position searchPosition) bool { return position.first == table.First })
+	reader.advanceWindows(table.First)
 }

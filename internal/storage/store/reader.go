@@ -213,7 +213,7 @@ func (r *Reader) loadFragments(selection catalog.Selection, times row.TimeRange,
 	}
 	for i := range r.snapshot.memtables {
 		view := &r.snapshot.memtables[i]
-		if view.lastIndex < firstIndex || !view.times.Overlaps(times) || view.findNewestRow(r.source) == 0 {
+		if view.LastIndex < firstIndex || !view.Times.Overlaps(times) || view.FindNewestRow(r.source) == 0 {
 			continue
 		}
 		r.addMemtableFragment(segmentCount+i, view, selection.Fields, times)

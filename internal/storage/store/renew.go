@@ -18,8 +18,8 @@ func (s *Snapshot) AppendFlushedMemtables(dst []FlushedMemtable) []FlushedMemtab
 		oldest = s.store.frozen[0]
 	}
 	for i := range s.memtables {
-		if table := s.memtables[i].table; table.first < oldest.first {
-			dst = append(dst, FlushedMemtable{s.store, table.first, table.sizeBytes})
+		if table := s.memtables[i].Table; table.First < oldest.First {
+			dst = append(dst, FlushedMemtable{s.store, table.First, table.SizeBytes})
 		}
 	}
 	return dst

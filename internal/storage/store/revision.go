@@ -6,6 +6,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
 // maxSealRecords is the number of seals across which a store can bound its changes.
@@ -26,15 +27,15 @@ type Revision struct {
 }
 
 // recordSeal requires Store.mutex.
-func (s *Store) recordSeal(table *memtable) {
+func (s *Store) recordSeal(table *memtable.Table) {
 	kept := s.seals[max(0, len(s.seals)+1-maxSealRecords):]
-	s.seals = append(slices.Clip(kept), sealRecord{table.first, table.times})
+	s.seals = append(slices.Clip(kept), sealRecord{table.First, table.Times})
 }
 
 // Revision returns the state of a snapshot from Store.Snapshot.
 func (s *Snapshot) Revision() Revision {
 	active := s.findActiveView()
-	return Revision{s.cache.id, searchPosition{active.table.first, active.rowCount}, s.floors}
+	return Revision{s.cache.id, searchPosition{active.Table.First, active.RowCount}, s.floors}
 }
 
 // BoundChanges returns a range outside which the snapshot has the same readings as that of an earlier revision.
@@ -47,7 +48,7 @@ func (s *Snapshot) BoundChanges(earlier Revision) row.TimeRange {
 	case current.Generation != earlier.Generation || current.floors != earlier.floors || earlier.position.IsAfter(current.position):
 		return row.AllTime
 	}
-	changed := s.findActiveView().times
+	changed := s.findActiveView().Times
 	first := current.position.first
 	for i := len(s.seals) - 1; i >= 0 && first > earlier.position.first; i-- {
 		changed, first = segment.Union(changed, s.seals[i].times), s.seals[i].first

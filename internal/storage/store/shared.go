@@ -10,11 +10,10 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
-	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
-	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // DefaultMaxOpenFiles is the default number of segments and rollup files that stay open.
@@ -70,7 +69,7 @@ type Shared struct {
 
 	lastGeneration atomic.Uint64 // See cacheGeneration.id.
 
-	flushWorkspaces workspacePool[flushWorkspace]
+	flushWorkspaces workspacePool[memtable.Flusher]
 	mergeWorkspaces workspacePool[mergeWorkspace]
 
 	flushBytes, compactionBytes, rollupBytes, transferBytes, malformedBatches, rollupInstalls atomic.Int64
@@ -139,12 +138,6 @@ func NewShared(options SharedOptions) *Shared {
 	}
 	shared.recent = dedup.NewRecentTable(options.Now, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)
 	return shared
-}
-
-// resetWriter starts a segment with the node's settings.
-func (s *Shared) resetWriter(writer *segment.Writer, file vfs.File, header segment.Header, effort codec.Effort) {
-	writer.SharesTimestamps = true
-	writer.Reset(file, header, effort)
 }
 
 // Memory returns the node's budget.

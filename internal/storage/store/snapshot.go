@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
 // Snapshot is the state of a store at one log index. It is safe for concurrent use.
@@ -18,7 +19,7 @@ type Snapshot struct {
 	store        *Store
 	version      *version
 	catalog      *catalog.Catalog
-	memtables    []memtableView
+	memtables    []memtable.View
 	tombstones   []*segment.Tombstone // The pending ones of all layers, in log order.
 	floors       Floors
 	loggedFloors Floors
@@ -30,7 +31,7 @@ type Snapshot struct {
 	// ordinal grows with the rows of a store. It affects speed only.
 	ordinal uint64
 
-	memtableArray [2]memtableView // Saves an allocation in the usual case.
+	memtableArray [2]memtable.View // Saves an allocation in the usual case.
 	mutex         sync.Mutex
 	readers       []*Reader
 	released      bool
@@ -50,7 +51,7 @@ func (s *Store) Snapshot() *Snapshot {
 		snapshot.addMemtable(table)
 	}
 	snapshot.addMemtable(s.active)
-	snapshot.ordinal = uint64(s.active.first)<<24 + uint64(s.active.rowCount)
+	snapshot.ordinal = uint64(s.active.First)<<24 + uint64(s.active.RowCount)
 	return snapshot
 }
 
@@ -60,10 +61,10 @@ func (s *Store) pinDurable() *Snapshot {
 	defer s.mutex.Unlock()
 	snapshot := s.newSnapshot(s.version.floors)
 	for _, table := range append(slices.Clip(s.frozen), s.active) {
-		for _, tombstone := range table.tombstones {
+		for _, tombstone := range table.Tombstones {
 			// After a repair, the segments can end within a memtable, and define series that follow its earlier drops.
 			if tombstone.Index > s.version.durable.Index && len(tombstone.Dropped) > 0 {
-				snapshot.catalog = tombstone.previousCatalog
+				snapshot.catalog = tombstone.PreviousCatalog
 				return snapshot
 			}
 		}
@@ -82,9 +83,9 @@ func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
 	}
 }
 
-func (s *Snapshot) addMemtable(table *memtable) {
-	s.memtables = append(s.memtables, table.view())
-	for _, tombstone := range table.tombstones {
+func (s *Snapshot) addMemtable(table *memtable.Table) {
+	s.memtables = append(s.memtables, table.View())
+	for _, tombstone := range table.Tombstones {
 		if tombstone.Index > s.version.durable.Index {
 			s.tombstones = append(slices.Clip(s.tombstones), tombstone.Tombstone)
 		}
@@ -92,20 +93,20 @@ func (s *Snapshot) addMemtable(table *memtable) {
 }
 
 // findActiveView requires a snapshot with memtables.
-func (s *Snapshot) findActiveView() *memtableView { return &s.memtables[len(s.memtables)-1] }
+func (s *Snapshot) findActiveView() *memtable.View { return &s.memtables[len(s.memtables)-1] }
 
 // locateSource returns the position of the source's newest row in the active memtable. Snapshots that differ
 // only in other sources have the same one, so they can share cached state in any order.
 func (s *Snapshot) locateSource(source row.SourceID) searchPosition {
 	active := s.findActiveView()
-	return searchPosition{first: active.table.first, rowCount: active.findNewestRow(source)}
+	return searchPosition{first: active.Table.First, rowCount: active.FindNewestRow(source)}
 }
 
 // findNewestTimestamp returns an upper bound on the timestamps of all readings.
 func (s *Snapshot) findNewestTimestamp() int64 {
 	newest := s.version.newestTimestamp
 	for i := range s.memtables {
-		newest = max(newest, s.memtables[i].times.Max)
+		newest = max(newest, s.memtables[i].Times.Max)
 	}
 	return newest
 }
@@ -113,7 +114,7 @@ func (s *Snapshot) findNewestTimestamp() int64 {
 // isRecent reports whether a memtable or the newest segment overlaps times.
 func (s *Snapshot) isRecent(times row.TimeRange) bool {
 	for i := range s.memtables {
-		if s.memtables[i].times.Overlaps(times) {
+		if s.memtables[i].Times.Overlaps(times) {
 			return true
 		}
 	}

@@ -8,7 +8,6 @@ package store
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -53,8 +53,8 @@ type Store struct {
 	reclaimCursor     int  // Under mergeMutex: the number of failures of reclaimSpace.
 
 	mutex          sync.Mutex
-	active         *memtable
-	frozen         []*memtable // Oldest first, and all newer than version.durable. Never modified in place.
+	active         *memtable.Table
+	frozen         []*memtable.Table // Oldest first, and all newer than version.durable. Never modified in place.
 	version        *version
 	floors         segment.Floors   // In force at the last applied entry.
 	directions     Directions       // Likewise.
@@ -77,22 +77,20 @@ func (s *Store) Seal(last Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	table := s.active
-	if last.Index < table.first {
+	if last.Index < table.First {
 		return
 	}
-	last.Membership = slices.Clone(last.Membership)
-	table.last, table.endMark, table.floors = last, s.catalog.Load().Mark(), s.floors
-	table.directions = s.directions
+	table.Seal(last, s.catalog.Load().Mark(), s.floors, string(s.directions))
 	s.frozen = append(slices.Clip(s.frozen), table)
 	s.recordSeal(table)
-	s.active = newMemtable(last.Index+1, table.endMark)
+	s.active = memtable.New(last.Index+1, table.EndMark)
 }
 
 // MemtableBytes returns the memory that the entries since the last seal occupy.
 func (s *Store) MemtableBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.active.sizeBytes
+	return s.active.SizeBytes
 }
 
 // FrozenBytes returns the memory of the sealed memtables that await Flush.
@@ -104,7 +102,7 @@ func (s *Store) FrozenBytes() int64 {
 
 func (s *Store) sumFrozenBytes() (total int64) {
 	for _, table := range s.frozen {
-		total += table.sizeBytes
+		total += table.SizeBytes
 	}
 	return total
 }
@@ -166,7 +164,7 @@ func (s *Store) Stats() Stats {
 		WidestLabel:     s.catalog.Load().FindWidestLabel(),
 		SeriesCount:     s.catalog.Load().SeriesCount(),
 		SegmentBytes:    s.version.sizeBytes,
-		MemtableBytes:   s.active.sizeBytes,
+		MemtableBytes:   s.active.SizeBytes,
 		FrozenBytes:     s.sumFrozenBytes(),
 		StoredReadings:  s.version.readingCount,
 		RollupFileCount: len(s.version.files) - len(s.version.segments),
@@ -197,6 +195,3 @@ func (s *Store) Close() {
 		file.Retire()
 	}
 }
-
-// activeLast stands for the last index of the active memtable, which no tombstone outside it follows.
-const activeLast = math.MaxUint64

@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
 const segmentSuffix = ".segment"
@@ -202,8 +203,8 @@ func (s *Store) commitSegment(added *storedSegment, install func() (publish func
 	defer s.mutex.Unlock()
 	s.setVersion(next)
 	s.releaseVersion(previous)
-	s.frozen = slices.DeleteFunc(slices.Clone(s.frozen), func(table *memtable) bool {
-		return table.last.Index <= next.durable.Index
+	s.frozen = slices.DeleteFunc(slices.Clone(s.frozen), func(table *memtable.Table) bool {
+		return table.Last.Index <= next.durable.Index
 	})
 	publish()
 	return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/window"
 	"github.com/juniper-grid/sensorlog/internal/sys/cache"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
@@ -174,7 +175,7 @@ func (r *Reader) advanceWindow(entry *windowEntry) {
 }
 
 // addNewRows applies the view's rows after the one numbered last. It reports whether they fit.
-func (r *Reader) addNewRows(entry *windowEntry, view *memtableView, last uint32) bool {
+func (r *Reader) addNewRows(entry *windowEntry, view *memtable.View, last uint32) bool {
 	for first := 0; first < len(entry.series); {
 		// The list has each source's newest row first, and is applied backward.
 		rows := r.windowRows[:0]
@@ -184,7 +185,7 @@ func (r *Reader) addNewRows(entry *windowEntry, view *memtableView, last uint32)
 			for end < len(entry.series) && entry.series[end] < segment.MakeSeriesID(source+1, 0) && entry.series[end] > entry.series[first] {
 				end++
 			}
-			for number := view.findNewestRow(source); number > last; number = view.table.links.at(number).previous {
+			for number := view.FindNewestRow(source); number > last; number = view.Link(number).Previous {
 				rows = append(rows, newWindowRow{number, int32(first), int32(end)})
 			}
 			first = end
@@ -192,9 +193,9 @@ func (r *Reader) addNewRows(entry *windowEntry, view *memtableView, last uint32)
 		r.windowRows = rows
 		for index := len(rows) - 1; index >= 0; index-- {
 			if ahead := index - windowPrefetchRows; ahead >= 0 {
-				prefetch.Slice(view.locateRow(view.table.links.at(rows[ahead].number), prefetchedRowBytes))
+				prefetch.Slice(view.LocateRow(view.Link(rows[ahead].number), memtable.PrefetchedRowBytes))
 			}
-			encoded := view.readRow(view.table.links.at(rows[index].number))
+			encoded := view.ReadRow(view.Link(rows[index].number))
 			for series := int(rows[index].firstSeries); series < int(rows[index].endSeries); series++ {
 				_, field := entry.series[series].Split()
 				if value, isFound := encoded.Find(field); isFound {

@@ -1,4 +1,4 @@
-package store
+package memtable
 
 import "sync/atomic"
 

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package store
+package memtable
 
 // prefetchRows starts to load five evenly spaced bytes of each of the first count numbered rows.
 //

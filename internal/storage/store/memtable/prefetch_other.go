@@ -1,5 +1,5 @@
 //go:build !amd64 || purego
 
-package store
+package memtable
 
 func prefetchRows([]*byte, int) {}

@@ -1,4 +1,4 @@
-package store
+package memtable
 
 import (
 	"math/rand/v2"
@@ -52,14 +52,14 @@ func checkProjections(t *testing.T, seed uint64) {
 		start := len(rows)
 		rows = builder.Finish()
 		for cursor := row.Row(rows[start:]).Values(); cursor.Next(); {
-			expected[cell{cursor.Field, row.Row(rows[start:]).Timestamp()}] = cloneValue(cursor.Value)
+			expected[cell{cursor.Field, row.Row(rows[start:]).Timestamp()}] = cursor.Value
 		}
 	}
-	table := newMemtable(1, catalog.Mark{})
+	table := New(1, catalog.Mark{})
 	names := catalog.New()
-	names.DefineSource(makeSourceKey("t0"))
-	table.addRows(rows, names, 0)
-	view, projected := table.view(), row.FieldIndex(random.IntN(fieldCount))
+	names.DefineSource(row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t0"}}))
+	table.AddRows(rows, names, 0)
+	view, projected := table.View(), row.FieldIndex(random.IntN(fieldCount))
 	for _, fields := range [][]row.FieldIndex{nil, {projected}, {projected}, {projected / 2, projected + 1}} {
 		var converter columnar.Transposer
 		var block segment.Block

@@ -1,8 +1,6 @@
-package store
+package memtable
 
-import (
-	"github.com/juniper-grid/sensorlog/internal/storage/row"
-)
+import "github.com/juniper-grid/sensorlog/internal/storage/row"
 
 // The parts of a value's tag. docs/formats/row.md defines the encoding.
 const (
@@ -11,7 +9,7 @@ const (
 )
 
 // appendProjection appends a row with the values of fields, renumbered from 0, unless encoded has none of them.
-func appendProjection(dst []byte, link *rowLink, encoded row.Row, fields []row.FieldIndex) []byte {
+func appendProjection(dst []byte, link *Link, encoded row.Row, fields []row.FieldIndex) []byte {
 	start := len(dst)
 	nextIndex := 0
 	dst = append(dst, encoded[:row.HeaderBytes]...)
@@ -51,7 +49,7 @@ func skipValue(encoded row.Row, offset int) (payload uint64, end int) {
 }
 
 // findValue returns the offset of the row's last value of field, or 0.
-func findValue(link *rowLink, encoded row.Row, field row.FieldIndex) (found int) {
+func findValue(link *Link, encoded row.Row, field row.FieldIndex) (found int) {
 	ordered, knownOrdered, lastField := true, link.ordered.Load(), ^row.FieldIndex(0)
 	if knownOrdered {
 		lastField = field
