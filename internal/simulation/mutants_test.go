@@ -54,7 +54,7 @@ var mutants = []mutant{
 		{"replication/consensus/persistence.go", "if r.log.contains(last) {", "if last.Index <= r.log.lastIndex() {"},
 	}},
 	{"segments are ranked by first index", "simulation.TestReceivedSegmentOutranksTheFollowersOwn", false, []substitution{
-		{"storage/store/version.go", "segments := insertSegment(previous.segments, added)", "segments := insertSegment(previous.segments, added)\n\tif install != nil {\n\t\tsegments = sortByFirst(append(slices.Clip(previous.segments), added))\n\t}"},
+		{"storage/store/manifest/version_set.go", "segments := insertSegment(previous.Segments, added)", "segments := insertSegment(previous.Segments, added)\n\tif added.Last.Index > previous.Durable.Index {\n\t\tsegments = SortByFirst(append(slices.Clip(previous.Segments), added))\n\t}"},
 	}},
 	{"commit notice has no term", "replication/consensus.TestCommitNoticeNamesItsTerm", true, []substitution{
 		{"replication/consensus/follower.go", "r.log.contains(notice)", "notice.Index <= r.log.lastIndex()"},
@@ -117,7 +117,7 @@ var mutants = []mutant{
 		{"replication/replica/open.go", "previous.Index < base.Index {", "previous != base {"},
 	}},
 	{"newest file wins", "simulation.TestLaterWriteWinsWhenAFlushOverlapsAMerge", true, []substitution{
-		{"storage/store/version.go", "segments[rank-1].Last.Index > added.Last.Index", "segments[rank-1].Last.Index > added.Last.Index && rank == len(segments)"},
+		{"storage/store/manifest/version.go", "segments[rank-1].Last.Index > added.Last.Index", "segments[rank-1].Last.Index > added.Last.Index && rank == len(segments)"},
 	}},
 	{"segments hold no batch IDs", "simulation.TestReplicaRebuiltFromSegmentsRecognizesRetries", true, []substitution{
 		{"storage/store/dedup/records.go", "writer.AddBatch(batch)", "_ = batch"},
@@ -261,7 +261,7 @@ var mutants = []mutant{
 		{"replication/replica/deletions.go", "first.cancel != nil || !isBarrierApplied", "first.cancel != nil"},
 	}},
 	{"install ignores drops", "", true, []substitution{
-		{"storage/store/download.go", "d.dropped = collectDropped(tombstones)", "_ = tombstones"},
+		{"storage/store/download.go", "d.dropped = manifest.CollectDropped(tombstones)", "_ = tombstones"},
 	}},
 	{"leader ignores the memory of followers", "simulation.TestLeaderRefusesSeriesThatAFollowerCannotHold", false, []substitution{
 		{"replication/replica/series_limit.go", "s.now < report.expiry", "false"},

@@ -169,3 +169,13 @@ func toFlag(condition bool) uint64 {
 	}
 	return 0
 }
+
+// IsAligned reports whether times is empty or consists of whole buckets of the given width.
+func IsAligned(times row.TimeRange, width int64) bool {
+	return times.Min > times.Max || LocateBucket(times.Min, width).Min == times.Min && LocateBucket(times.Max, width).Max == times.Max
+}
+
+// FormatTimestamp returns a timestamp in nanoseconds as RFC 3339 in UTC, for messages.
+func FormatTimestamp(timestamp int64) string {
+	return time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano)
+}

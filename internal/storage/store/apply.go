@@ -24,7 +24,7 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	header, rows, err := row.ParseCheckedBatch(command)
 	if err != nil {
 		s.shared.malformedBatches.Add(1)
-		s.shared.options.Logger.Error("skipped a malformed log entry", "directory", s.directory, "index", index, "error", err)
+		s.shared.options.Logger.Error("skipped a malformed log entry", "directory", s.directory.Path, "index", index, "error", err)
 		return nil
 	}
 	s.raiseDirectoryEpoch(sharding.DirectoryEpochOf(header.Epoch))
@@ -41,7 +41,7 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	s.mutex.Unlock()
 	if undefinedCount > 0 { // Only a leader before 0.5.0 appends them.
 		s.shared.malformedBatches.Add(1)
-		s.shared.options.Logger.Error("skipped rows with undefined source IDs", "directory", s.directory, "index", index, "rows", undefinedCount)
+		s.shared.options.Logger.Error("skipped rows with undefined source IDs", "directory", s.directory.Path, "index", index, "rows", undefinedCount)
 	}
 	return resolution
 }

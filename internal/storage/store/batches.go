@@ -35,7 +35,7 @@ func (l *batchLayers) LockLayers() ([]*dedup.Records, dedup.TimeIndex) {
 		l.memtables = append(l.memtables, &table.Batches)
 	}
 	l.memtables = append(l.memtables, &s.active.Batches)
-	return l.memtables, s.version.batchTimes
+	return l.memtables, s.versions.Current().BatchTimes
 }
 
 func (l *batchLayers) UnlockLayers() {
@@ -51,7 +51,7 @@ func (l *batchLayers) PinSegments() dedup.Segments {
 // batchSegments implements dedup.Segments.
 type batchSegments struct{ reader *Reader }
 
-func (s batchSegments) Times() dedup.TimeIndex { return s.reader.snapshot.version.batchTimes }
+func (s batchSegments) Times() dedup.TimeIndex { return s.reader.snapshot.version.BatchTimes }
 
 func (s batchSegments) DurableIndex() topology.LogIndex { return s.reader.snapshot.DurableIndex() }
 

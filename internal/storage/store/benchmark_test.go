@@ -170,20 +170,20 @@ func BenchmarkWritePath(b *testing.B) {
 			loader := newShardLoader(b, makeShardConfig(profile))
 			loader.load(b, *sealCount)
 			readings, counters := float64(loader.readingCount), loader.store.shared.Counters()
-			mergedShare := float64(loader.store.version.readingCount)
-			for _, stored := range loader.store.version.segments {
+			mergedShare := float64(loader.store.versions.Current().ReadingCount)
+			for _, stored := range loader.store.versions.Current().Segments {
 				if stored.Last.Index-stored.First < 4*loader.index/topology.LogIndex(*sealCount) {
 					mergedShare -= float64(stored.ReadingCount)
 				}
 			}
-			mergedShare /= float64(loader.store.version.readingCount)
+			mergedShare /= float64(loader.store.versions.Current().ReadingCount)
 			b.ReportMetric(float64(loader.applyTime)/readings, "apply-ns")
 			b.ReportMetric(float64(loader.flushTime)/readings, "flush-ns")
 			b.ReportMetric(float64(loader.mergeTime)/readings/mergedShare, "merge-ns")
 			b.ReportMetric(float64(counters.FlushBytes)/readings, "flush-B")
 			b.ReportMetric(float64(counters.CompactionBytes)/readings/mergedShare, "merge-B")
 
-			if covered := float64(loader.store.version.rollups.index) / float64(loader.index) * readings; covered > 0 {
+			if covered := float64(loader.store.versions.Current().Rollups.Index) / float64(loader.index) * readings; covered > 0 {
 				b.ReportMetric(float64(loader.rollupTime)/covered, "rollup-ns")
 				b.ReportMetric(float64(counters.RollupBytes)/covered, "rollup-written-B")
 			}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
@@ -27,10 +26,6 @@ var ErrSplitsRollup = errors.New("only rollups are retained")
 // Floors are the least timestamps that retention keeps, or math.MinInt64. Rollups does not exceed Readings.
 type Floors segment.Floors
 
-func formatTimestamp(timestamp int64) string {
-	return time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano)
-}
-
 // clipArchived returns the part of times in which only rollups are retained.
 func (f Floors) clipArchived(times row.TimeRange) row.TimeRange {
 	if f.Readings == math.MinInt64 {
@@ -39,17 +34,11 @@ func (f Floors) clipArchived(times row.TimeRange) row.TimeRange {
 	return row.TimeRange{Min: max(times.Min, f.Rollups), Max: min(times.Max, f.Readings-1)}
 }
 
-// isAligned reports whether times is empty or consists of whole buckets of the given width.
-func isAligned(times row.TimeRange, width int64) bool {
-	return times.Min > times.Max ||
-		segment.LocateBucket(times.Min, width).Min == times.Min && segment.LocateBucket(times.Max, width).Max == times.Max
-}
-
 // CheckDeletion returns an ErrSplitsRollup if times covers part of a day of which only rollups are retained.
 func (f Floors) CheckDeletion(times row.TimeRange) error {
-	if !isAligned(f.clipArchived(times), segment.Day) {
+	if !segment.IsAligned(f.clipArchived(times), segment.Day) {
 		return fmt.Errorf("%w before %s: a deletion there must start and end at midnight UTC",
-			ErrSplitsRollup, formatTimestamp(f.Readings))
+			ErrSplitsRollup, segment.FormatTimestamp(f.Readings))
 	}
 	return nil
 }
@@ -102,7 +91,7 @@ func (s *Store) ReadingsFloor() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// After a forced recovery, received files can hide readings above the floor of the kept log.
-	return max(s.floors.Readings, s.version.purgedFloors.Readings)
+	return max(s.floors.Readings, s.versions.Current().PurgedFloors.Readings)
 }
 
 func (s *Store) applyMaintenance(index topology.LogIndex, command []byte) {

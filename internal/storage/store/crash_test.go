@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -74,7 +75,7 @@ func (s *faultScript) checkRecovery(t *testing.T, crashed *memfs.FS, minIndex to
 // requireIntactRollups fails if a listed rollup file is missing. Queries would hide that while the readings exist.
 func requireIntactRollups(t *testing.T, store *Store) {
 	t.Helper()
-	for _, stored := range store.version.rollups.listFiles() {
+	for _, stored := range store.versions.Current().Rollups.ListFiles() {
 		if stored.Damaged() {
 			t.Fatalf("the listed rollup file %s is missing or damaged", stored.Path())
 		}
@@ -84,10 +85,10 @@ func requireIntactRollups(t *testing.T, store *Store) {
 func requireNoLeftovers(t *testing.T, fileSystem *memfs.FS, store *Store) {
 	t.Helper()
 	files := slices.DeleteFunc(fileSystem.ListFiles(testDirectory), func(file memfs.FileInfo) bool {
-		return path.Base(file.Path) == manifestName || path.Base(file.Path) == rollupManifestName
+		return path.Base(file.Path) == manifest.FileName || path.Base(file.Path) == manifest.RollupFileName
 	})
-	if len(files) != len(store.version.files) {
-		t.Fatalf("the files %v remain, expected the %d listed ones", files, len(store.version.files))
+	if len(files) != len(store.versions.Current().Files) {
+		t.Fatalf("the files %v remain, expected the %d listed ones", files, len(store.versions.Current().Files))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -97,10 +98,10 @@ func repairFromPeer(t *testing.T, fileSystem *memfs.FS, entries []testEntry, pee
 func TestDamagedManifestKeepsSegmentsInQuarantine(t *testing.T) {
 	t.Parallel()
 	_, fileSystem := makeDamageVictim(t)
-	requireNoError(t, fileSystem.DeleteFile(path.Join(testDirectory, manifestName)))
+	requireNoError(t, fileSystem.DeleteFile(path.Join(testDirectory, manifest.FileName)))
 	_, _, err := Open(fileSystem, testDirectory, NewShared(makeSmallOptions()))
 	requireNoError(t, err)
-	if files := fileSystem.Crash(nil).ListFiles(path.Join(testDirectory, quarantineName)); len(files) != 3 {
+	if files := fileSystem.Crash(nil).ListFiles(path.Join(testDirectory, manifest.QuarantineName)); len(files) != 3 {
 		t.Fatalf("quarantine holds %v, expected 3 segments", files)
 	}
 }
@@ -109,13 +110,13 @@ func TestScrubFindsDeletedFileAndRewritesManifest(t *testing.T) {
 	t.Parallel()
 	entries, fileSystem := makeDamageVictim(t)
 	replica := openReplica(t, fileSystem, makeSmallOptions())
-	requireNoError(t, fileSystem.FlipBits(replica.locateManifest(), 20, 1))
+	requireNoError(t, fileSystem.FlipBits(replica.directory.LocateManifest(), 20, 1))
 	for range 100 {
 		requireNoError(t, replica.Scrub(1000))
 	}
 	replayIntoModel(entries).requireEqual(t, openReplica(t, fileSystem.Crash(nil), makeSmallOptions()).Store)
 
-	requireNoError(t, fileSystem.DeleteFile(replica.locateSegment(2)))
+	requireNoError(t, fileSystem.DeleteFile(replica.directory.LocateSegment(2)))
 	requireNoError(t, errors.Join(replica.Scrub(1<<30), replica.Scrub(1<<30)))
 	if actual, expected := replica.DamagedRanges(), []IndexRange{{31, 60}}; !slices.Equal(actual, expected) {
 		t.Fatalf("damaged ranges = %v, expected %v", actual, expected)
@@ -125,9 +126,9 @@ func TestScrubFindsDeletedFileAndRewritesManifest(t *testing.T) {
 func TestSwappedSegmentFilesAreDetected(t *testing.T) {
 	t.Parallel()
 	_, fileSystem := makeDamageVictim(t)
-	other, err := vfs.ReadFile(fileSystem, path.Join(testDirectory, formatSegmentName(2)))
+	other, err := vfs.ReadFile(fileSystem, path.Join(testDirectory, manifest.FormatSegmentName(2)))
 	requireNoError(t, err)
-	requireNoError(t, vfs.WriteFileAtomically(fileSystem, path.Join(testDirectory, formatSegmentName(3)), other))
+	requireNoError(t, vfs.WriteFileAtomically(fileSystem, path.Join(testDirectory, manifest.FormatSegmentName(3)), other))
 	store, report, err := Open(fileSystem, testDirectory, NewShared(makeSmallOptions()))
 	if err != nil || !report.Damaged || store.Durable().Index != 60 {
 		t.Fatalf("Open returned %+v and %v, expected damage and durable index 60", report, err)
@@ -137,11 +138,11 @@ func TestSwappedSegmentFilesAreDetected(t *testing.T) {
 func TestNewerManifestVersionIsRefused(t *testing.T) {
 	t.Parallel()
 	_, fileSystem := makeDamageVictim(t)
-	name := path.Join(testDirectory, manifestName)
+	name := path.Join(testDirectory, manifest.FileName)
 	encoded, err := vfs.ReadFile(fileSystem, name)
 	requireNoError(t, err)
-	encoded[len(manifestMagic)] = rollupsManifestVersion + 1
-	requireNoError(t, vfs.WriteFileAtomically(fileSystem, name, appendManifestChecksum(encoded[:len(encoded)-4])))
+	encoded[len(manifest.Magic)] = manifest.NewestVersion + 1
+	requireNoError(t, vfs.WriteFileAtomically(fileSystem, name, manifest.AppendChecksum(encoded[:len(encoded)-4])))
 	if _, _, err := Open(fileSystem, testDirectory, NewShared(makeSmallOptions())); !errors.Is(err, segment.ErrUnsupportedVersion) {
 		t.Fatalf("Open returned %v, expected an unsupported version", err)
 	}
@@ -205,7 +206,7 @@ func TestRepairDoesNotRestoreDeletedReadings(t *testing.T) {
 	peer, fileSystem := openReplica(t, original.Clone(), makeSmallOptions()), original.Clone()
 	replica := openReplica(t, fileSystem, makeSmallOptions())
 	requireNoError(t, replica.Compact(t.Context()))
-	requireNoError(t, fileSystem.FlipBits(replica.locateSegment(replica.version.segments[0].number), 0, 1))
+	requireNoError(t, fileSystem.FlipBits(replica.directory.LocateSegment(replica.versions.Current().Segments[0].Number), 0, 1))
 	requireNoError(t, replica.Scrub(1<<30))
 	for _, first := range []uint64{1, 31, 61} {
 		if actual, expected := fmt.Sprint(replica.DamagedRanges()), fmt.Sprint([]IndexRange{{topology.LogIndex(first), 90}}); actual != expected {

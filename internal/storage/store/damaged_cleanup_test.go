@@ -29,7 +29,7 @@ func TestDamagedSegmentIsRewrittenOnlyWithoutLoss(t *testing.T) {
 			store.write(row.BatchHeader{}, makeNoise(random, written, selectDays(0, 2), 20e9)...)
 		}
 		requireNoError(t, store.flushAll())
-		stored := store.version.segments[0]
+		stored := store.versions.Current().Segments[0]
 		if offset >= stored.Size {
 			break
 		}

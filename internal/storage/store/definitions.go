@@ -6,7 +6,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
-	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
@@ -45,14 +44,6 @@ func (s *Store) setDropIndex(index topology.LogIndex) {
 
 // IsFreeingCatalogs reports whether CatalogMemory includes dropped series, which the next flushes free.
 func (s *Shared) IsFreeingCatalogs() bool { return s.freeingCatalogCount.Load() > 0 }
-
-// collectDropped returns the series that tombstones drop.
-func collectDropped(tombstones []*segment.Tombstone) (dropped series.Set) {
-	for _, tombstone := range tombstones {
-		dropped = dropped.Union(tombstone.Dropped)
-	}
-	return dropped
-}
 
 // chargeCatalog accounts for the current size of the catalog. It requires catalogState.mutex.
 func (s *Store) chargeCatalog() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 // DefaultDirections selects the series that count as directions without a declaration.
@@ -76,8 +77,8 @@ func (d Directions) replaceWith(next Directions, readingsFloor int64) Directions
 }
 
 // findReplacedFloor returns the timestamp below which new final records keep the directions of every series.
-func (v *version) findReplacedFloor() int64 {
-	_, replacedFloor := Directions(v.directions).splitReplacedFloor()
+func findReplacedFloor(current *manifest.Version) int64 {
+	_, replacedFloor := Directions(current.Directions).splitReplacedFloor()
 	return replacedFloor
 }
 
@@ -114,7 +115,7 @@ func ParseStoredDirections(stored string) Directions {
 
 // selectDirections returns the series whose new records get the sums of circular means.
 func (s *Snapshot) selectDirections() (map[segment.SeriesID]bool, error) {
-	selectors, err := Directions(s.version.rollups.directions).parseSelectors()
+	selectors, err := Directions(s.version.Rollups.Directions).parseSelectors()
 	if err != nil {
 		return nil, err
 	}

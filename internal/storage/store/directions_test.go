@@ -47,8 +47,8 @@ func TestExpiredDirectionsOutlastTheirDeclaration(t *testing.T) {
 	const expectedCount = 1728 - 144 // The readings of a day, without those on the edges of buckets.
 	requireDirections := func(t *testing.T, store *Store) {
 		t.Helper()
-		if store.version.finalFloor < 2*segment.Day {
-			t.Fatalf("finalFloor = %d, expected at least two days", store.version.finalFloor)
+		if store.versions.Current().FinalFloor < 2*segment.Day {
+			t.Fatalf("finalFloor = %d, expected at least two days", store.versions.Current().FinalFloor)
 		}
 		if actual := countReadingsWithDirections(t, store, selectDays(1, 1)); actual != expectedCount {
 			t.Fatalf("%d expired readings have directions, expected %d", actual, expectedCount)
@@ -66,13 +66,13 @@ func TestExpiredDirectionsOutlastTheirDeclaration(t *testing.T) {
 		store := expireAsDirection(t)
 		store.flush()
 		store.declareDirections()
-		original := store.version.rollups.finals[0]
+		original := store.versions.Current().Rollups.Finals[0]
 		command, err := EncodeDeletion([]string{"power"}, selectDays(0, 1))
 		requireNoError(t, err)
 		store.apply(testEntry{command: command})
 		store.expireReadings(3)
 		requireNoError(t, store.Compact(t.Context()))
-		if store.version.rollups.findFinal(segment.Day) == original {
+		if store.versions.Current().Rollups.FindFinal(segment.Day) == original {
 			t.Fatal("the final file was not rewritten")
 		}
 		requireDirections(t, store.Store)

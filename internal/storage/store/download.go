@@ -14,11 +14,11 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 const (
-	partialSuffix = ".partial"
 	// partialLifetime is the time after which Scrub deletes a download that was not resumed.
 	partialLifetime = 10 * time.Minute
 	// downloadSyncBytes limits unsynced data, because one large sync delays the write-ahead log's syncs.
@@ -43,9 +43,9 @@ type Download struct {
 	receivedBytes, syncedBytes int64
 
 	// Finish sets these fields.
-	finished    *storedFile // That of stored or of rollup.
-	stored      *storedSegment
-	rollup      *storedRollup
+	finished    *manifest.StoredFile // That of stored or of rollup.
+	stored      *manifest.Segment
+	rollup      *manifest.Rollup
 	definitions []byte
 	dropped     series.Set
 }
@@ -65,28 +65,28 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 		}
 		download.discard()
 	}
-	s.shrinkQuarantine(&descriptor)
+	s.quarantine.shrink(&descriptor)
 	number, err := download.allocateNumber()
 	if err != nil {
 		return nil, err
 	}
-	download.path = filepath.Join(s.directory, fmt.Sprintf("%012d%s", number, partialSuffix))
-	download.file, err = s.fileSystem.Create(download.path)
+	download.path = filepath.Join(s.directory.Path, fmt.Sprintf("%012d%s", number, manifest.PartialSuffix))
+	download.file, err = s.directory.FileSystem.Create(download.path)
 	if err != nil {
-		return nil, s.recreateDirectory(err)
+		return nil, s.directory.RecreateDirectory(err)
 	}
 	return download, nil
 }
 
 func isFinalRange(days row.TimeRange) bool {
-	return days.Min <= days.Max && days.Max < math.MaxInt64 && isAligned(days, segment.Day)
+	return days.Min <= days.Max && days.Max < math.MaxInt64 && segment.IsAligned(days, segment.Day)
 }
 
 func (d *Download) allocateNumber() (uint64, error) {
 	if d.descriptor.IsRollup() {
-		return d.store.allocateRollupNumber()
+		return d.store.versions.AllocateRollupNumber()
 	}
-	return d.store.allocateFileNumber()
+	return d.store.versions.AllocateFileNumber()
 }
 
 func (s *Store) swapPartial(next partialDownload) (previous partialDownload) {
@@ -108,11 +108,11 @@ func (s *Store) removeStalePartial() error {
 	if !stale {
 		return nil
 	}
-	return s.removeFile(partial.path)
+	return s.directory.RemoveFile(partial.path)
 }
 
 func (d *Download) resume() error {
-	file, err := d.store.fileSystem.OpenReadWrite(d.path)
+	file, err := d.store.directory.FileSystem.OpenReadWrite(d.path)
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func (d *Download) discard() {
 	if d.file != nil {
 		_ = d.file.Close() // The contents no longer matter.
 	}
-	_ = d.store.removeFile(d.path) // Open deletes the file if this fails.
+	_ = d.store.directory.RemoveFile(d.path) // Open deletes the file if this fails.
 	d.file = nil
 	d.receivedBytes = 0
 	d.syncedBytes = 0
@@ -200,38 +200,38 @@ func (d *Download) finishFile() error {
 	if err != nil {
 		return err
 	}
-	path := s.locateSegment(number)
+	path := s.directory.LocateSegment(number)
 	load := d.loadSegment
 	if d.descriptor.IsRollup() {
-		path = s.locateRollup(number)
+		path = s.directory.LocateRollup(number)
 		load = d.loadRollup
 	}
-	if err := s.fileSystem.Rename(d.path, path); err != nil {
+	if err := s.directory.FileSystem.Rename(d.path, path); err != nil {
 		return err
 	}
 	d.path = path
-	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
+	if err := s.directory.FileSystem.SyncDirectory(s.directory.Path); err != nil {
 		return err
 	}
 	if err := load(number); err != nil {
 		return err
 	}
-	s.adoptFile(d.finished)
+	s.versions.AdoptFile(d.finished)
 	return nil
 }
 
 func (d *Download) loadRollup(number uint64) error {
 	header := segment.RollupHeader{Level: segment.LevelFinal, Index: d.descriptor.Last.Index, Days: d.descriptor.Days}
 	result := segment.RollupResult{Info: segment.RollupInfo{RollupHeader: header}, Size: d.descriptor.Bytes(), Hash: d.descriptor.Files[0].Hash}
-	received := d.store.newRollup(number, result)
+	received := d.store.directory.NewRollup(number, result)
 	defer received.Close()
 	info, err := received.ReadRollupInfo(header)
 	if err != nil {
 		return err
 	}
 	result.Info = info
-	d.rollup = d.store.newRollup(number, result)
-	d.finished = &d.rollup.storedFile
+	d.rollup = d.store.directory.NewRollup(number, result)
+	d.finished = &d.rollup.StoredFile
 	return nil
 }
 
@@ -240,7 +240,7 @@ func (d *Download) loadSegment(number uint64) (err error) {
 	expected := d.descriptor.Files[0]
 	result := segment.Result{Size: expected.Size, Hash: expected.Hash}
 	result.Info.Header = segment.Header{First: d.descriptor.First, Last: d.descriptor.Last}
-	stored := s.newSegment(number, result, d.descriptor.FlushSeconds)
+	stored := s.directory.NewSegment(number, result, d.descriptor.FlushSeconds)
 	defer stored.Close()
 	stored.Info, err = stored.ReadInfo()
 	if err != nil {
@@ -253,13 +253,13 @@ func (d *Download) loadSegment(number uint64) (err error) {
 	if err != nil {
 		return err
 	}
-	d.dropped = collectDropped(tombstones)
+	d.dropped = manifest.CollectDropped(tombstones)
 	d.definitions, err = stored.ReadExtent(stored.Definitions)
 	if err != nil {
 		return err
 	}
 	d.stored = stored
-	d.finished = &stored.storedFile
+	d.finished = &stored.StoredFile
 	return nil
 }
 
@@ -271,7 +271,7 @@ func (d *Download) FindNeededRollups() (timestamp int64, isNeeded bool) {
 	}
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
-	timestamp = d.store.version.finalFloor
+	timestamp = d.store.versions.Current().FinalFloor
 	return timestamp, timestamp < d.stored.FinalFloor()
 }
 
@@ -279,7 +279,7 @@ func (d *Download) FindNeededRollups() (timestamp int64, isNeeded bool) {
 // not installed. It does I/O only if the download is unfinished.
 func (d *Download) Close() {
 	if d.finished != nil {
-		d.store.unpinFile(d.finished)
+		d.store.versions.UnpinFile(d.finished)
 		d.finished = nil
 		d.stored = nil
 		d.rollup = nil
@@ -291,6 +291,6 @@ func (d *Download) Close() {
 	d.file = nil
 	partial := partialDownload{file: d.descriptor.Files[0], path: d.path, closedAt: d.store.shared.options.Now()}
 	if previous := d.store.swapPartial(partial); previous.path != "" {
-		_ = d.store.removeFile(previous.path) // Open deletes the file if this fails.
+		_ = d.store.directory.RemoveFile(previous.path) // Open deletes the file if this fails.
 	}
 }

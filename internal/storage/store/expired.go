@@ -42,11 +42,11 @@ func (r *Reader) offerExpired(records []rollup.Record, times row.TimeRange, scan
 // sendFinal sends the scanner's field within times from the final rollup files.
 func (r *Reader) sendFinal(times row.TimeRange, scanner *Scanner) error {
 	for remaining := times; remaining.Min <= remaining.Max; {
-		stored := r.snapshot.version.rollups.findFinal(remaining.Min)
+		stored := r.snapshot.version.Rollups.FindFinal(remaining.Min)
 		if stored == nil {
-			return r.snapshot.store.reportMissingRollups(remaining.Min)
+			return r.snapshot.store.directory.ReportMissingRollups(remaining.Min)
 		}
-		buckets := segment.Widen(segment.Intersect(remaining, stored.info.Days), segment.TenMinutes)
+		buckets := segment.Widen(segment.Intersect(remaining, stored.Info.Days), segment.TenMinutes)
 		cursor, chunks, err := r.findChunks(stored, scanner.field, buckets)
 		for i := 0; i < len(chunks) && err == nil; i++ {
 			r.expiredRecords, err = r.appendChunk(r.expiredRecords[:0], cursor, chunks[i], buckets, scanner.Omitted)
@@ -57,13 +57,9 @@ func (r *Reader) sendFinal(times row.TimeRange, scanner *Scanner) error {
 		if err != nil {
 			return err
 		}
-		remaining.Min = stored.info.Days.Max + 1
+		remaining.Min = stored.Info.Days.Max + 1
 	}
 	return nil
-}
-
-func (s *Store) reportMissingRollups(timestamp int64) error {
-	return fmt.Errorf("%w: %s lacks intact rollups of %s", ErrCorruption, s.directory, formatTimestamp(timestamp))
 }
 
 // hiddenSink turns hidden readings into records for a scanner.
@@ -101,7 +97,7 @@ func (r *Reader) sendHidden(times row.TimeRange, scanner *Scanner) error {
 	output := &r.hidden
 	output.reader = r
 	output.scanner = scanner
-	if !r.snapshot.version.hasArchives {
+	if !r.snapshot.version.HasArchives {
 		return output.send(times)
 	}
 	remaining := times

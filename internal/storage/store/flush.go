@@ -1,10 +1,12 @@
 package store
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
@@ -27,8 +29,8 @@ func (s *Store) flushOldest() error {
 	}
 	table := frozen[0]
 	// A failure to delete is reported by Merge, which NeedsMerge then requests.
-	defer func() { _ = s.removeObsolete() }()
-	stored, err := s.createSegment(s.shared.options.Now().Unix(), func(file vfs.File) (segment.Result, error) {
+	defer func() { _ = s.versions.RemoveObsolete() }()
+	stored, err := s.versions.CreateSegment(s.shared.options.Now().Unix(), func(file vfs.File) (segment.Result, error) {
 		flusher := s.shared.flushWorkspaces.get()
 		result, err := flusher.WriteSegment(file, table, s.catalog.Load(), s.shared.options.BlockRows)
 		s.shared.flushWorkspaces.put(flusher, flusher.SumCapacity())
@@ -38,34 +40,35 @@ func (s *Store) flushOldest() error {
 	if err != nil {
 		return fmt.Errorf("flush log range [%d, %d]: %w", table.First, table.Last.Index, err)
 	}
-	defer s.unpinFile(&stored.storedFile)
-	stored.recentSpan = table.Batches.Span()
-	stored.isFast = true
+	defer s.versions.UnpinFile(&stored.StoredFile)
+	stored.RecentSpan = table.Batches.Span()
+	stored.IsFast = true
 	s.advanceCaches(table)
 	failpoint.Reach(failpoint.BeforeManifestSwitch)
 	defer failpoint.Reach(failpoint.AfterManifestSwitch)
 	return s.commitSegment(stored, nil)
 }
 
-// createSegment makes a durable file with the contents that write gives it. The caller unpins the result.
-func (s *Store) createSegment(flushSeconds int64, write func(vfs.File) (segment.Result, error)) (*storedSegment, error) {
-	number, err := s.allocateFileNumber()
-	if err != nil {
-		return nil, err
-	}
-	file, err := s.fileSystem.Create(s.locateSegment(number))
-	if err != nil {
-		return nil, s.recreateDirectory(err)
-	}
-	result, err := write(file)
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = s.fileSystem.SyncDirectory(s.directory)
-	}
-	stored := s.newSegment(number, result, flushSeconds)
-	s.adoptFile(&stored.storedFile)
-	if err != nil {
-		s.unpinFile(&stored.storedFile)
-		return nil, err
-	}
-	return stored, nil
+// commitSegment durably adds a synced segment to the store, and drops the frozen memtables that it covers. If install is not
+// nil, it runs under catalogState.mutex once the segment is durable, and returns a function that runs under Store.mutex as
+// readers get the segment. The caller holds a reference to added.
+func (s *Store) commitSegment(added *manifest.Segment, install func() (publish func())) error {
+	return s.versions.CommitSegment(added, func(makeCurrent func()) {
+		publish := func() {}
+		if install != nil {
+			s.catalogState.mutex.Lock()
+			defer s.catalogState.mutex.Unlock()
+			publish = install()
+		}
+
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		makeCurrent()
+		current := s.versions.Current()
+		s.floors = s.floors.Raise(current.Floors)
+		s.frozen = slices.DeleteFunc(slices.Clone(s.frozen), func(table *memtable.Table) bool {
+			return table.Last.Index <= current.Durable.Index
+		})
+		publish()
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -29,11 +30,11 @@ func makeFuzzStore(t testing.TB) (*testReplica, *memfs.FS) {
 // FuzzManifest opens a store with any manifest that passes its checksum.
 func FuzzManifest(f *testing.F) {
 	replica, original := makeFuzzStore(f)
-	encoded := encodeManifest(nil, replica.version.segments)
+	encoded := manifest.Encode(nil, replica.versions.Current().Segments)
 	f.Add(encoded[:len(encoded)-4])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		fileSystem := original.Clone()
-		requireNoError(t, vfs.WriteFileAtomically(fileSystem, replica.locateManifest(), appendManifestChecksum(encoded)))
+		requireNoError(t, vfs.WriteFileAtomically(fileSystem, replica.directory.LocateManifest(), manifest.AppendChecksum(encoded)))
 		store, _, err := Open(fileSystem, testDirectory, NewShared(makeSmallOptions()))
 		if err != nil {
 			return

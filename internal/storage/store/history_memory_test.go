@@ -34,12 +34,12 @@ func TestMergesLoadBoundedDefinitions(t *testing.T) {
 		requireNoError(t, replica.flushAll())
 	}
 	requireNoError(t, replica.Compact(t.Context()))
-	for _, stored := range replica.version.segments {
+	for _, stored := range replica.versions.Current().Segments {
 		if stored.Definitions.Length > maxMergedDefinitionsBytes {
 			t.Fatalf("a segment has %d bytes of definitions, expected at most %d", stored.Definitions.Length, maxMergedDefinitionsBytes)
 		}
 	}
-	if count := len(replica.version.segments); count > 8 {
+	if count := len(replica.versions.Current().Segments); count > 8 {
 		t.Fatalf("the store has %d segments, expected that merges leave at most 8", count)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
 )
@@ -19,7 +20,7 @@ import (
 //
 // A download of final rollups ignores applied, and may run beside Apply and Seal.
 func (s *Store) Install(download *Download, applied Position) error {
-	defer s.shrinkQuarantine(nil)
+	defer s.quarantine.shrink(nil)
 	if download.rollup != nil && download.store == s {
 		return s.installRollups(download.rollup)
 	}
@@ -31,7 +32,7 @@ func (s *Store) Install(download *Download, applied Position) error {
 		return fmt.Errorf("segment [%d, %d] leaves a gap after the applied index %d", stored.First, stored.Last.Index, applied.Index)
 	}
 	if timestamp, isNeeded := download.FindNeededRollups(); isNeeded {
-		return fmt.Errorf("segment [%d, %d] needs the final rollups of %s", stored.First, stored.Last.Index, formatTimestamp(timestamp))
+		return fmt.Errorf("segment [%d, %d] needs the final rollups of %s", stored.First, stored.Last.Index, segment.FormatTimestamp(timestamp))
 	}
 	if len(download.definitions) > 0 {
 		if from, _, err := catalog.DefinitionsRange(download.definitions); err != nil {
@@ -46,7 +47,7 @@ func (s *Store) Install(download *Download, applied Position) error {
 	defer s.flushMutex.Unlock()
 	defer s.compactCatalog()
 	// A failure to delete is reported by Merge, which NeedsMerge then requests.
-	defer func() { _ = s.removeObsolete() }()
+	defer func() { _ = s.versions.RemoveObsolete() }()
 	for s.Durable().Index+1 < stored.First {
 		if s.FrozenCount() == 0 {
 			s.Seal(applied)
@@ -66,29 +67,29 @@ func (s *Store) Install(download *Download, applied Position) error {
 		if len(download.definitions) > 0 {
 			// The log assigns the same IDs on every replica, and the file's hash was verified.
 			if err := names.LoadDefinitions(download.definitions); err != nil {
-				panic(fmt.Sprintf("%s: segment [%d, %d] contradicts the catalog: %v", s.directory, stored.First, stored.Last.Index, err))
+				panic(fmt.Sprintf("%s: segment [%d, %d] contradicts the catalog: %v", s.directory.Path, stored.First, stored.Last.Index, err))
 			}
 			s.addDefinitionStep(&definitionStep{isInstall: true})
 		}
 		return func() {
 			s.catalog.Store(names)
 			s.chargeCatalog()
-			s.active = memtable.New(s.version.durable.Index+1, names.Mark())
+			s.active = memtable.New(s.versions.Current().Durable.Index+1, names.Mark())
 			s.cache = nil
 			s.definitionStep = s.catalogState.lastStep
-			s.directions = Directions(s.version.directions)
+			s.directions = Directions(s.versions.Current().Directions)
 		}
 	})
 }
 
 // installRollups adds a peer's final file. The days that become final by it may hold writes that this replica has
 // not seen, so their derived rollups are rebuilt.
-func (s *Store) installRollups(added *storedRollup) error {
+func (s *Store) installRollups(added *manifest.Rollup) error {
 	// A failure to delete is reported by Merge, which NeedsMerge then requests.
-	defer func() { _ = s.removeObsolete() }()
-	err := s.commitRollups(func(next *rollupSet, current *version) {
-		next.invalid = next.invalid.Add(segment.Intersect(segment.From(current.finalFloor), segment.Before(added.info.Days.Max+1)))
-		next.insertFinal(added)
+	defer func() { _ = s.versions.RemoveObsolete() }()
+	err := s.versions.CommitRollups(func(next *manifest.RollupSet, current *manifest.Version) {
+		next.Invalid = next.Invalid.Add(segment.Intersect(segment.From(current.FinalFloor), segment.Before(added.Info.Days.Max+1)))
+		next.InsertFinal(added)
 	})
 	if err == nil {
 		s.shared.rollupInstalls.Add(1)

@@ -179,9 +179,9 @@ func (r *Reader) mayHaveOlderLayer(times row.TimeRange) bool {
 		}
 	}
 	current := r.snapshot.version
-	for rank := len(current.segments) - 1; rank >= 0 && current.timeBounds[rank] >= times.Min; rank-- {
-		mayHold, err := current.segments[rank].mayHold(r.source, times)
-		if mayHold || err != nil || current.lacksTombstones { // The full search reports the errors.
+	for rank := len(current.Segments) - 1; rank >= 0 && current.TimeBounds[rank] >= times.Min; rank-- {
+		mayHold, err := current.Segments[rank].MayHold(r.source, times)
+		if mayHold || err != nil || current.LacksTombstones { // The full search reports the errors.
 			return true
 		}
 	}
@@ -261,8 +261,8 @@ func (r *Reader) searchLayers(after searchPosition) error {
 			open, _ = r.searchMemtable(view, open, 0, math.MaxInt)
 		}
 	}
-	segments := r.snapshot.version.segments
-	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.first && r.snapshot.version.timeBounds[rank] >= open.Min; rank-- {
+	segments := r.snapshot.version.Segments
+	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.first && r.snapshot.version.TimeBounds[rank] >= open.Min; rank-- {
 		r.fragments = r.fragments[:0]
 		source, err := r.addSegmentFragment(rank, open)
 		if source != nil && err == nil {

@@ -156,11 +156,11 @@ func TestPastDeletionsLeaveMemoryButReachALateFollower(t *testing.T) {
 		}
 		requireNoError(t, replica.mergeAll())
 		var sectionBytes int64
-		for _, stored := range replica.version.segments {
+		for _, stored := range replica.versions.Current().Segments {
 			sectionBytes += stored.Tombstones.Length
 		}
-		if len(replica.version.tombstones) > 0 || sectionBytes > 40*deletionCount {
-			t.Fatalf("%d tombstones are in memory and %d bytes on disk, expected none and at most 40 each", len(replica.version.tombstones), sectionBytes)
+		if len(replica.versions.Current().Tombstones) > 0 || sectionBytes > 40*deletionCount {
+			t.Fatalf("%d tombstones are in memory and %d bytes on disk, expected none and at most 40 each", len(replica.versions.Current().Tombstones), sectionBytes)
 		}
 	}
 }
@@ -178,8 +178,8 @@ func TestRepairWithUnreadableTombstonesGivesNoWrongAnswer(t *testing.T) {
 		requireNoError(t, current.flushAll())
 	}
 	requireNoError(t, replica.mergeAll())
-	for _, stored := range replica.version.segments {
-		requireNoError(t, fileSystem.FlipBits(replica.locateSegment(stored.number), 0, 1))
+	for _, stored := range replica.versions.Current().Segments {
+		requireNoError(t, fileSystem.FlipBits(replica.directory.LocateSegment(stored.Number), 0, 1))
 	}
 	requireNoError(t, errors.Join(replica.Scrub(1<<30), replica.installFrom(peer.Store, 1), replica.mergeAll()))
 	snapshot := replica.Snapshot()

@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -39,7 +40,7 @@ func (s *scriptedStore) countWrittenBytes(work func()) int64 {
 
 func listBases(fileSystem *memfs.FS) (paths []string) {
 	for _, file := range fileSystem.ListFiles(testDirectory) {
-		if strings.Contains(file.Path, basePrefix) {
+		if strings.Contains(file.Path, manifest.BasePrefix) {
 			paths = append(paths, file.Path)
 		}
 	}
@@ -48,11 +49,11 @@ func listBases(fileSystem *memfs.FS) (paths []string) {
 
 func TestCostsDoNotGrowWithHistory(t *testing.T) {
 	t.Parallel()
-	const dayCount = 10*baseStepSegments + 1
+	const dayCount = 10*manifest.BaseStepSegments + 1
 	store := newLongHistory(t, dayCount)
-	dayBytes := store.version.sizeBytes / dayCount
-	if len(store.version.segments) != dayCount || len(listBases(store.fileSystem)) != 1 {
-		t.Fatalf("%d segments and the bases %v exist, expected %d and one base", len(store.version.segments), listBases(store.fileSystem), dayCount)
+	dayBytes := store.versions.Current().SizeBytes / dayCount
+	if len(store.versions.Current().Segments) != dayCount || len(listBases(store.fileSystem)) != 1 {
+		t.Fatalf("%d segments and the bases %v exist, expected %d and one base", len(store.versions.Current().Segments), listBases(store.fileSystem), dayCount)
 	}
 
 	lateBytes := store.countWrittenBytes(func() {
@@ -88,7 +89,7 @@ func TestCostsDoNotGrowWithHistory(t *testing.T) {
 
 func TestManifestBaseSurvivesCrashAtEveryOperation(t *testing.T) {
 	t.Parallel()
-	for _, dayCount := range []int64{baseStepSegments - 1, 2*baseStepSegments - 1} {
+	for _, dayCount := range []int64{manifest.BaseStepSegments - 1, 2*manifest.BaseStepSegments - 1} {
 		store, random := newLongHistory(t, dayCount), rand.New(rand.NewPCG(1, 2))
 		store.fileSystem.SetHook(func(memfs.Operation, string) error {
 			for _, crashed := range []*memfs.FS{store.fileSystem.Crash(nil), store.fileSystem.Crash(random), store.fileSystem.Clone()} {
@@ -108,11 +109,11 @@ func TestManifestBaseSurvivesCrashAtEveryOperation(t *testing.T) {
 
 func TestDamagedManifestBaseIsDetectedAndRewritten(t *testing.T) {
 	t.Parallel()
-	store := newLongHistory(t, baseStepSegments+1)
+	store := newLongHistory(t, manifest.BaseStepSegments+1)
 	basePath := listBases(store.fileSystem)[0]
 	for _, damage := range []func() error{
 		func() error { return store.fileSystem.Remove(basePath) },
-		func() error { return vfs.WriteFileAtomically(store.fileSystem, basePath, encodeManifest(nil, nil)) },
+		func() error { return vfs.WriteFileAtomically(store.fileSystem, basePath, manifest.Encode(nil, nil)) },
 	} {
 		requireNoError(t, damage())
 		if _, report, err := Open(store.fileSystem.Clone(), testDirectory, NewShared(store.options)); err != nil || !report.Damaged {
@@ -132,9 +133,9 @@ func TestIdleMergeEncodesSingleSegmentDensely(t *testing.T) {
 	store.flush()
 	flushedBytes := store.Stats().SegmentBytes
 	requireNoError(t, store.MergeIdle(t.Context()))
-	merged := store.version.segments[0]
+	merged := store.versions.Current().Segments[0]
 	requireNoError(t, store.MergeIdle(t.Context())) // It updates the rollups.
-	if store.version.segments[0] != merged {
+	if store.versions.Current().Segments[0] != merged {
 		t.Fatal("the second MergeIdle rewrote the segment, expected only an update of the rollups")
 	}
 	if actual := store.Stats().SegmentBytes; actual > flushedBytes/2 || store.NeedsIdleMerge() {
@@ -156,15 +157,15 @@ func TestIdleMergeCombinesSegmentsButSparesLargeOnes(t *testing.T) {
 		store.flush()
 	}
 	mergeIdle()
-	if len(store.version.segments) != 1 {
-		t.Fatalf("%d segments remain, expected 1", len(store.version.segments))
+	if len(store.versions.Current().Segments) != 1 {
+		t.Fatalf("%d segments remain, expected 1", len(store.versions.Current().Segments))
 	}
-	large := store.version.segments[0]
+	large := store.versions.Current().Segments[0]
 	for day := range int64(20) {
 		store.write(row.BatchHeader{}, testReading{powerSeries, day * segment.Hour, row.IntValue(day)})
 		mergeIdle()
 	}
-	if segments := store.version.segments; len(segments) != 2 || segments[0] != large {
+	if segments := store.versions.Current().Segments; len(segments) != 2 || segments[0] != large {
 		t.Fatalf("late readings left %d segments, expected the unchanged large one and one more", len(segments))
 	}
 	store.expected.requireEqual(t, store.Store)
@@ -214,7 +215,7 @@ func BenchmarkLongHistory(b *testing.B) {
 		for b.Loop() {
 			flushHour()
 		}
-		encoded, err := vfs.ReadFile(vfs.OS, store.locateManifest())
+		encoded, err := vfs.ReadFile(vfs.OS, store.directory.LocateManifest())
 		requireNoError(b, err)
 		b.ReportMetric(float64(len(encoded)), "manifest-B")
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -23,8 +24,8 @@ import (
 func (s *Store) NeedsMerge() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	dueSeconds := s.version.updateDueSeconds.Load()
-	return s.version.needsMerge.Load() || len(s.obsolete) > 0 || s.hasDamagedRollups.Load() ||
+	dueSeconds := s.versions.Current().UpdateDueSeconds.Load()
+	return s.versions.Current().NeedsMerge.Load() || s.versions.HasObsoleteFiles() || s.versions.HasDamagedRollups.Load() ||
 		dueSeconds != neverDue && dueSeconds <= s.shared.options.Now().Unix()
 }
 
@@ -39,7 +40,7 @@ func (s *Store) Merge(ctx context.Context) error {
 func (s *Store) NeedsIdleMerge() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.version.needsIdleMerge.Load()
+	return s.versions.Current().NeedsIdleMerge.Load()
 }
 
 // MergeIdle performs one merge for a shard whose writes have stopped. It waits for no full tier, spares no
@@ -49,14 +50,14 @@ func (s *Store) MergeIdle(ctx context.Context) error {
 	return err
 }
 
-func chooseCompactEffort([]*storedSegment) codec.Effort { return codec.Compact }
+func chooseCompactEffort([]*manifest.Segment) codec.Effort { return codec.Compact }
 
-func (s *Store) updateMergeNeeds(current *version) {
+func (s *Store) updateMergeNeeds(current *manifest.Version) {
 	pending, dueSeconds := s.chooseUpdate(current)
-	current.updateDueSeconds.Store(dueSeconds)
-	current.needsMerge.Store(!current.lacksTombstones && s.planMerge(current) != nil || s.planBeforeMerge(current, nil, false) != nil ||
+	current.UpdateDueSeconds.Store(dueSeconds)
+	current.NeedsMerge.Store(!current.LacksTombstones && s.planMerge(current) != nil || s.planBeforeMerge(current, nil, false) != nil ||
 		s.planAfterMerges(current, math.MinInt64) != nil)
-	current.needsIdleMerge.Store(pending != nil || !current.lacksTombstones && s.planIdleMerge(current) != nil || s.planBeforeMerge(current, nil, true) != nil)
+	current.NeedsIdleMerge.Store(pending != nil || !current.LacksTombstones && s.planIdleMerge(current) != nil || s.planBeforeMerge(current, nil, true) != nil)
 }
 
 // Compact merges until the segments are as few as their size limit allows, and the rollups reflect them all.
@@ -68,23 +69,23 @@ func (s *Store) Compact(ctx context.Context) error {
 	}
 }
 
-func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegment,
-	chooseEffort func([]*storedSegment) codec.Effort, isIdle bool,
+func (s *Store) mergeOnce(ctx context.Context, plan func(*manifest.Version) []*manifest.Segment,
+	chooseEffort func([]*manifest.Segment) codec.Effort, isIdle bool,
 ) (merged bool, err error) {
 	s.mergeMutex.Lock()
 	defer s.mergeMutex.Unlock()
-	if err := s.removeObsolete(); err != nil {
+	if err := s.versions.RemoveObsolete(); err != nil {
 		return false, err
 	}
-	s.hasDamagedRollups.Store(false)
+	s.versions.HasDamagedRollups.Store(false)
 	snapshot := s.pinDurable()
-	var inputs []*storedSegment
-	if !snapshot.version.lacksTombstones {
+	var inputs []*manifest.Segment
+	if !snapshot.version.LacksTombstones {
 		inputs = plan(snapshot.version)
 	}
 	task := s.planBeforeMerge(snapshot.version, inputs, isIdle)
 	// A backlog of merges takes turns with the rollups, once those lack a segment that merges no further.
-	pending := snapshot.version.listPendingSegments()
+	pending := snapshot.version.ListPendingSegments()
 	if task == nil && (inputs == nil || s.hasMergedLast && len(pending) > 0 && s.isFull(pending[0])) {
 		nowSeconds := s.shared.options.Now().Unix()
 		if isIdle {
@@ -109,27 +110,27 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 	}
 	s.updateMergeNeeds(snapshot.version)
 	snapshot.Release()
-	s.releaseTombstones()
-	return task != nil || inputs != nil, errors.Join(err, s.removeObsolete())
+	s.versions.ReleaseTombstones()
+	return task != nil || inputs != nil, errors.Join(err, s.versions.RemoveObsolete())
 }
 
 // reclaimSpace follows a job that did not fit on the disk, and would otherwise be chosen again. It attempts one of the jobs that
 // lead to the removal of deleted or expired data, and reports whether that succeeded. After a failure it turns to the next.
 func (s *Store) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isDone bool) {
 	current := snapshot.version
-	if current.lacksTombstones || s.removeObsolete() != nil {
+	if current.LacksTombstones || s.versions.RemoveObsolete() != nil {
 		return false
 	}
 	var jobs []func() error
-	floors := choosePurgeFloors(current)
-	for rank, stored := range current.segments {
+	floors := current.ChoosePurgeFloors()
+	for rank, stored := range current.Segments {
 		if needsCleanup(current, stored, floors) {
-			jobs = append(jobs, func() error { return s.runMerge(ctx, snapshot, current.segments[rank:rank+1], codec.Compact) })
+			jobs = append(jobs, func() error { return s.runMerge(ctx, snapshot, current.Segments[rank:rank+1], codec.Compact) })
 		}
 	}
 	// Readings expire only once final rollups replace them.
 	for _, task := range []rollupTask{s.planAfterMerges(current, math.MinInt64), planRollupCleanup(current)} {
-		if task != nil && current.canWriteRollups() && (floors.Readings < current.floors.Readings || planRollupCleanup(current) != nil) {
+		if task != nil && current.CanWriteRollups() && (floors.Readings < current.Floors.Readings || planRollupCleanup(current) != nil) {
 			jobs = append(jobs, func() error { return s.runRollupJob(ctx, snapshot, task) })
 		}
 	}
@@ -143,8 +144,8 @@ func (s *Store) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isDone bo
 	return isDone
 }
 
-func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []*storedSegment, effort codec.Effort) error {
-	job := &mergeJob{store: s, effort: effort, snapshot: snapshot, inputs: inputs, floors: choosePurgeFloors(snapshot.version)}
+func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []*manifest.Segment, effort codec.Effort) error {
+	job := &mergeJob{store: s, effort: effort, snapshot: snapshot, inputs: inputs, floors: snapshot.version.ChoosePurgeFloors()}
 	if needed, err := job.checkNeeded(); !needed || err != nil {
 		return err
 	}
@@ -157,22 +158,22 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		header.PurgedIndex = max(header.PurgedIndex, input.PurgedIndex)
 		header.Directions = input.Directions
 		header.RaiseFinalFloor(input.FinalFloor())
-		for _, tombstone := range findPendingTombstones(snapshot.version, input) {
+		for _, tombstone := range snapshot.version.FindPendingTombstones(input) {
 			header.PurgedIndex = max(header.PurgedIndex, tombstone.Index)
 		}
-		flushSeconds = max(flushSeconds, input.flushSeconds)
+		flushSeconds = max(flushSeconds, input.FlushSeconds)
 		if len(input.BatchTimes) > 0 {
-			span = span.Join(input.recentSpan)
+			span = span.Join(input.RecentSpan)
 		}
 	}
 	if job.floors.Readings > job.floors.Rollups {
 		header.RaiseFinalFloor(job.floors.Readings)
 	}
 	if header.Floors.Raise(job.floors) != header.Floors {
-		header.PurgedIndex = max(header.PurgedIndex, snapshot.version.durable.Index)
+		header.PurgedIndex = max(header.PurgedIndex, snapshot.version.Durable.Index)
 	}
 	// A tombstone stays until its range expires, even if no older segment exists: a repair can insert one.
-	tombstones, err := readTombstones(inputs)
+	tombstones, err := manifest.ReadTombstones(inputs)
 	if err != nil {
 		return err
 	}
@@ -182,7 +183,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 	for _, tombstone := range tombstones { // A list of every series would slow each start.
 		tombstone.HasRanges = true
 	}
-	stored, err := s.createSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
+	stored, err := s.versions.CreateSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
 		result, err := job.write(ctx, file, header, tombstones)
 		s.shared.compactionBytes.Add(result.Size)
 		return result, err
@@ -190,9 +191,9 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 	if err != nil {
 		return err
 	}
-	defer s.unpinFile(&stored.storedFile)
-	stored.recentSpan, stored.isFast = span, effort == codec.Fast
-	stored.cleanedIndex.Store(snapshot.version.durable.Index)
+	defer s.versions.UnpinFile(&stored.StoredFile)
+	stored.RecentSpan, stored.IsFast = span, effort == codec.Fast
+	stored.CleanedIndex.Store(snapshot.version.Durable.Index)
 	failpoint.Reach(failpoint.BeforeMergeSwitch)
 	defer failpoint.Reach(failpoint.AfterMergeSwitch)
 	return s.commitSegment(stored, nil)
@@ -209,7 +210,7 @@ type mergeWorkspace struct {
 type mergeJob struct {
 	store    *Store
 	snapshot *Snapshot
-	inputs   []*storedSegment
+	inputs   []*manifest.Segment
 	floors   segment.Floors
 	effort   codec.Effort
 }
@@ -217,43 +218,23 @@ type mergeJob struct {
 // checkNeeded avoids a rewrite for tombstones that name no source of the input, and a merge that cannot fit.
 func (j *mergeJob) checkNeeded() (bool, error) {
 	input := j.inputs[0]
-	pending := findPendingTombstones(j.snapshot.version, input)
+	pending := j.snapshot.version.FindPendingTombstones(input)
 	if len(j.inputs) == 1 && hasExpiredData(input, j.floors) {
 		return true, nil
 	}
 	if len(j.inputs) > 1 || len(pending) == 0 {
 		totalBytes := sumSizes(j.inputs)
-		freeBytes, err := j.store.fileSystem.FreeBytes(j.store.directory)
+		freeBytes, err := j.store.directory.FileSystem.FreeBytes(j.store.directory.Path)
 		if err == nil && freeBytes < totalBytes {
 			err = fmt.Errorf("%w: %d bytes are free, and the inputs have %d", syscall.ENOSPC, freeBytes, totalBytes)
 		}
 		return true, err
 	}
-	isAffected, err := hasDeletedSource(&input.storedFile, pending)
+	isAffected, err := input.HasDeletedSource(pending)
 	if !isAffected && err == nil {
-		input.cleanedIndex.Store(j.snapshot.version.durable.Index)
+		input.CleanedIndex.Store(j.snapshot.version.Durable.Index)
 	}
 	return isAffected, err
-}
-
-// hasDeletedSource reports whether a source of the file has data in the range of a tombstone that names it.
-func hasDeletedSource(input *storedFile, pending []*segment.Tombstone) (bool, error) {
-	var reader segment.Reader
-	reader.Reset(input.File, nil, segment.SequentialAccess)
-	for chunk := range input.SourceChunkCount() {
-		entries, err := reader.ReadSources(chunk)
-		if err != nil {
-			return false, err
-		}
-		for _, entry := range entries {
-			if slices.ContainsFunc(pending, func(tombstone *segment.Tombstone) bool {
-				return overlapsSource(tombstone, entry.Source, entry.Times) && tombstone.HasSource(entry.Source)
-			}) {
-				return true, nil
-			}
-		}
-	}
-	return false, nil
 }
 
 func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Header, tombstones []*segment.Tombstone,
@@ -267,7 +248,7 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 	var definitions [][]byte
 	for i, input := range j.inputs {
 		streams[i].reset(j, input, &workspace.decoder)
-		batchInputs[i] = &dedup.MergeInput{Reader: &streams[i].reader, KeepsIDs: dedup.IsRecent(input.flushSeconds, j.store.shared.options.Now())}
+		batchInputs[i] = &dedup.MergeInput{Reader: &streams[i].reader, KeepsIDs: dedup.IsRecent(input.FlushSeconds, j.store.shared.options.Now())}
 		if encoded, err := input.ReadExtent(input.Definitions); err != nil {
 			return segment.Result{}, err
 		} else if len(encoded) > 0 {
@@ -356,13 +337,13 @@ type segmentStream struct {
 	blocks     []segment.BlockEntry // The rest of the current source.
 }
 
-func (s *segmentStream) reset(job *mergeJob, stored *storedSegment, decoder *segment.Decoder) {
+func (s *segmentStream) reset(job *mergeJob, stored *manifest.Segment, decoder *segment.Decoder) {
 	access := segment.SequentialAccess
 	if stored.Damaged() { // A readahead would reach the damage in a skipped block.
 		access = segment.RandomAccess
 	}
 	s.reader.Reset(stored.File, decoder, access)
-	s.job, s.tombstones, s.nextChunk, s.entries = job, findPendingTombstones(job.snapshot.version, stored), 0, nil
+	s.job, s.tombstones, s.nextChunk, s.entries = job, job.snapshot.version.FindPendingTombstones(stored), 0, nil
 }
 
 func (s *segmentStream) loadDirectory() (err error) {

@@ -4,11 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
-	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 const (
@@ -27,15 +26,15 @@ const (
 )
 
 // computeWeight measures a segment by its readings, because its size shrinks with every merge.
-func computeWeight(stored *storedSegment) float64 {
+func computeWeight(stored *manifest.Segment) float64 {
 	return float64(max(stored.ReadingCount, stored.Size/16, minSegmentWeight))
 }
 
 // planMerge returns the neighbors that Merge combines next, or one segment to rewrite, or nil.
-func (s *Store) planMerge(current *version) []*storedSegment {
-	eligible := current.segments[:max(0, len(current.segments)-s.shared.options.UnmergedSegments)]
-	var inputs []*storedSegment
-	s.visitRuns(eligible, func(run []*storedSegment, closed bool) {
+func (s *Store) planMerge(current *manifest.Version) []*manifest.Segment {
+	eligible := current.Segments[:max(0, len(current.Segments)-s.shared.options.UnmergedSegments)]
+	var inputs []*manifest.Segment
+	s.visitRuns(eligible, func(run []*manifest.Segment, closed bool) {
 		if chosen := s.chooseTier(run); chosen != nil {
 			inputs = chosen
 		} else if closed && len(run) > 1 {
@@ -49,16 +48,16 @@ func (s *Store) planMerge(current *version) []*storedSegment {
 }
 
 // planCompaction is planMerge without the wait for a full tier and without sparing the newest segments.
-func (s *Store) planCompaction(current *version) []*storedSegment {
-	var inputs []*storedSegment
-	s.visitRuns(current.segments, func(run []*storedSegment, _ bool) {
+func (s *Store) planCompaction(current *manifest.Version) []*manifest.Segment {
+	var inputs []*manifest.Segment
+	s.visitRuns(current.Segments, func(run []*manifest.Segment, _ bool) {
 		if len(run) > 1 {
 			inputs = s.limitInputs(run[max(0, len(run)-2*s.shared.options.MergeFanIn):])
 		}
 	})
-	for rank, stored := range current.segments {
-		if inputs == nil && stored.HasBatchIDs && !dedup.IsRecent(stored.flushSeconds, s.shared.options.Now()) && !stored.Damaged() {
-			inputs = current.segments[rank : rank+1]
+	for rank, stored := range current.Segments {
+		if inputs == nil && stored.HasBatchIDs && !dedup.IsRecent(stored.FlushSeconds, s.shared.options.Now()) && !stored.Damaged() {
+			inputs = current.Segments[rank : rank+1]
 		}
 	}
 	if inputs != nil {
@@ -70,8 +69,8 @@ func (s *Store) planCompaction(current *version) []*storedSegment {
 // planIdleMerge returns the most neighbors at the end of a run of which none outweighs the others by far, or nil.
 // Each rewrite thus grows a reading's segment by half, and a few late readings leave a large segment alone.
 // Otherwise it returns a segment that has yet to get the dense encoding.
-func (s *Store) planIdleMerge(current *version) (inputs []*storedSegment) {
-	s.visitRuns(current.segments, func(run []*storedSegment, _ bool) {
+func (s *Store) planIdleMerge(current *manifest.Version) (inputs []*manifest.Segment) {
+	s.visitRuns(current.Segments, func(run []*manifest.Segment, _ bool) {
 		var total, greatest float64
 		var totalBytes int64
 		for start := len(run) - 1; start >= max(0, len(run)-2*s.shared.options.MergeFanIn); start-- {
@@ -82,24 +81,24 @@ func (s *Store) planIdleMerge(current *version) (inputs []*storedSegment) {
 			}
 		}
 	})
-	for rank, stored := range current.segments {
-		if inputs == nil && stored.isFast && stored.ReadingCount > 0 && !s.isFull(stored) && !stored.Damaged() {
-			inputs = current.segments[rank : rank+1]
+	for rank, stored := range current.Segments {
+		if inputs == nil && stored.IsFast && stored.ReadingCount > 0 && !s.isFull(stored) && !stored.Damaged() {
+			inputs = current.Segments[rank : rank+1]
 		}
 	}
 	return inputs
 }
 
-func (s *Store) isFull(stored *storedSegment) bool {
+func (s *Store) isFull(stored *manifest.Segment) bool {
 	return s.measureInput(stored) >= s.shared.options.MaxSegmentBytes/fullSegmentDivisor
 }
 
 // measureInput returns the segment's share of MaxSegmentBytes: its size, or its share of maxMergedDefinitionsBytes if that is greater.
-func (s *Store) measureInput(stored *storedSegment) int64 {
+func (s *Store) measureInput(stored *manifest.Segment) int64 {
 	return max(stored.Size, stored.Definitions.Length*(s.shared.options.MaxSegmentBytes/maxMergedDefinitionsBytes))
 }
 
-func sumSizes(segments []*storedSegment) (total int64) {
+func sumSizes(segments []*manifest.Segment) (total int64) {
 	for _, stored := range segments {
 		total += stored.Size
 	}
@@ -107,7 +106,7 @@ func sumSizes(segments []*storedSegment) (total int64) {
 }
 
 // chooseEffort saves the slow encoding for outputs that are unlikely to be merged again. See journal/merges.md.
-func (s *Store) chooseEffort(inputs []*storedSegment) codec.Effort {
+func (s *Store) chooseEffort(inputs []*manifest.Segment) codec.Effort {
 	if len(inputs) > 1 && sumSizes(inputs) < s.shared.options.MaxSegmentBytes/fullSegmentDivisor/2 {
 		return codec.Fast
 	}
@@ -116,7 +115,7 @@ func (s *Store) chooseEffort(inputs []*storedSegment) codec.Effort {
 
 // visitRuns visits the maximal runs of neighbors that can merge, oldest first. A run is closed if a full
 // segment follows it, so that it cannot grow.
-func (s *Store) visitRuns(segments []*storedSegment, visit func(run []*storedSegment, closed bool)) {
+func (s *Store) visitRuns(segments []*manifest.Segment, visit func(run []*manifest.Segment, closed bool)) {
 	start := 0
 	for rank, stored := range segments {
 		full := s.isFull(stored)
@@ -134,7 +133,7 @@ func (s *Store) visitRuns(segments []*storedSegment, visit func(run []*storedSeg
 // chooseTier divides run into tiers, and returns the oldest segments of the newest tier that has enough.
 // A tier ends at the last segment whose weight is near the greatest remaining one. So a small segment between
 // large ones merges with them, and the number of segments is logarithmic in the total weight.
-func (s *Store) chooseTier(run []*storedSegment) (inputs []*storedSegment) {
+func (s *Store) chooseTier(run []*manifest.Segment) (inputs []*manifest.Segment) {
 	fanIn := s.shared.options.MergeFanIn
 	for len(run) > 1 {
 		var greatest float64
@@ -156,15 +155,15 @@ func (s *Store) chooseTier(run []*storedSegment) (inputs []*storedSegment) {
 // chooseInputCount returns the number of segments that merge with oldest. Shards fill at the same rate, so the
 // first merge of each tier takes between half and one and a half times fanIn, or else all shards would merge
 // at once for good. Replicas with equal files choose alike.
-func chooseInputCount(oldest *storedSegment, fanIn int) int {
+func chooseInputCount(oldest *manifest.Segment, fanIn int) int {
 	if oldest.First > 1 || fanIn < minStaggeredFanIn {
 		return fanIn
 	}
-	return fanIn/2 + int(oldest.hash[0])%fanIn
+	return fanIn/2 + int(oldest.Hash[0])%fanIn
 }
 
 // limitInputs returns the longest prefix of run that one merge admits.
-func (s *Store) limitInputs(run []*storedSegment) []*storedSegment {
+func (s *Store) limitInputs(run []*manifest.Segment) []*manifest.Segment {
 	var totalBytes int64
 	for count, stored := range run {
 		totalBytes += s.measureInput(stored)
@@ -176,56 +175,25 @@ func (s *Store) limitInputs(run []*storedSegment) []*storedSegment {
 }
 
 // planCleanup returns a segment from which a rewrite can remove deleted or expired data, or nil.
-func planCleanup(current *version) []*storedSegment {
-	floors := choosePurgeFloors(current)
-	for rank, stored := range current.segments {
+func planCleanup(current *manifest.Version) []*manifest.Segment {
+	floors := current.ChoosePurgeFloors()
+	for rank, stored := range current.Segments {
 		if needsCleanup(current, stored, floors) {
-			return current.segments[rank : rank+1]
+			return current.Segments[rank : rank+1]
 		}
 	}
 	return nil
 }
 
-func needsCleanup(current *version, stored *storedSegment, floors segment.Floors) bool {
-	return !hasCleanupFailed(current, stored) && (hasExpiredData(stored, floors) || len(findPendingTombstones(current, stored)) > 0)
+func needsCleanup(current *manifest.Version, stored *manifest.Segment, floors segment.Floors) bool {
+	return !hasCleanupFailed(current, stored) && (hasExpiredData(stored, floors) || len(current.FindPendingTombstones(stored)) > 0)
 }
 
-// choosePurgeFloors returns the floors that a merge enforces. Readings stay until final rollups durably replace them.
-func choosePurgeFloors(current *version) segment.Floors {
-	floors := current.floors
-	floors.Readings = min(floors.Readings, findFinalGap(current.rollups.finals, floors.Rollups, nil))
-	return floors
-}
-
-func hasExpiredData(stored *storedSegment, floors segment.Floors) bool {
+func hasExpiredData(stored *manifest.Segment, floors segment.Floors) bool {
 	// PurgedFloors.Readings does not count: below it, earlier releases left archives and sparse readings.
 	if max(stored.FinalFloor(), stored.PurgedFloors.Rollups) >= floors.Readings {
 		return false
 	}
 	expiredCount, _ := slices.BinarySearch(stored.Quantiles, floors.Readings)
 	return expiredCount >= minExpiredQuantiles || stored.ReadingCount > 0 && stored.Times.Max < floors.Readings
-}
-
-// findPendingTombstones returns the durable tombstones that may hide data in the segment.
-func findPendingTombstones(current *version, stored *storedSegment) []*segment.Tombstone {
-	var pending []*segment.Tombstone
-	for _, tombstone := range selectLaterTombstones(current.tombstones, stored.cleanedIndex.Load()) {
-		if overlapsSource(tombstone, 0, stored.Times) || overlapsSource(tombstone, segment.ArchiveSource, stored.ArchiveTimes) {
-			pending = append(pending, tombstone)
-		}
-	}
-	return pending
-}
-
-func overlapsSource(tombstone *segment.Tombstone, source row.SourceID, times row.TimeRange) bool {
-	return tombstone.TimesOf(source).Overlaps(times)
-}
-
-// selectLaterTombstones returns the suffix of tombstones, which are in log order, after index.
-func selectLaterTombstones(tombstones []*segment.Tombstone, index topology.LogIndex) []*segment.Tombstone {
-	start := len(tombstones)
-	for start > 0 && tombstones[start-1].Index > index {
-		start--
-	}
-	return tombstones[start:]
 }

@@ -25,7 +25,7 @@ func TestDeletedSegmentIsNoticedDespiteItsOpenDescriptor(t *testing.T) {
 	} {
 		store := newDailyStore(t, 3)
 		countReadings(t, store.Store) // It opens every segment.
-		deleted := store.version.segments[len(store.version.segments)-1]
+		deleted := store.versions.Current().Segments[len(store.versions.Current().Segments)-1]
 		requireNoError(t, store.fileSystem.Remove(deleted.Path()))
 		check(store.Store)
 		if ranges := store.DamagedRanges(); len(ranges) != 1 || ranges[0].First != deleted.First {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -156,14 +157,14 @@ func (s *scenario) install(m *member, index topology.LogIndex) bool {
 			}
 			// A sender that has lost final files of expired days refuses until its background work has covered those days.
 			err := m.installFrom(sender.Store, index)
-			if err != nil && findFinalGap(sender.version.rollups.finals, math.MinInt64, nil) < sender.version.finalFloor &&
+			if err != nil && manifest.FindFinalGap(sender.versions.Current().Rollups.Finals, math.MinInt64, nil) < sender.versions.Current().FinalFloor &&
 				strings.Contains(err.Error(), "the sender has no final rollups") {
 				requireNoError(s.t, sender.mergeAll())
 				err = m.installFrom(sender.Store, index)
 			}
 			requireNoError(s.t, err)
-			for rank, stored := range m.version.segments {
-				if rank > 0 && stored.First <= m.version.segments[rank-1].Last.Index {
+			for rank, stored := range m.versions.Current().Segments {
+				if rank > 0 && stored.First <= m.versions.Current().Segments[rank-1].Last.Index {
 					s.coverage["overlapping install"]++
 				}
 			}
@@ -174,7 +175,7 @@ func (s *scenario) install(m *member, index topology.LogIndex) bool {
 }
 
 func (s *scenario) damageAndRepair(m *member) {
-	segments := m.version.segments
+	segments := m.versions.Current().Segments
 	if len(segments) == 0 {
 		return
 	}
@@ -183,7 +184,7 @@ func (s *scenario) damageAndRepair(m *member) {
 		return
 	}
 	s.checkOldSnapshot(m)
-	requireNoError(s.t, m.fileSystem.FlipBits(m.locateSegment(damagedSegment.number), s.random.Int64N(damagedSegment.Size), 0x10))
+	requireNoError(s.t, m.fileSystem.FlipBits(m.directory.LocateSegment(damagedSegment.Number), s.random.Int64N(damagedSegment.Size), 0x10))
 	requireNoError(s.t, errors.Join(m.Scrub(1<<40), m.Scrub(1<<40)))
 	if len(m.DamagedRanges()) != 1 {
 		s.t.Fatalf("damaged ranges = %v, expected one", m.DamagedRanges())
@@ -199,28 +200,28 @@ func (s *scenario) damageAndRepair(m *member) {
 
 // damageRollups damages or deletes a rollup file or their manifest. It repairs final rollups, and leaves the others to Merge.
 func (s *scenario) damageRollups(m *member) {
-	files, finalFloor := m.version.rollups.listFiles(), m.version.finalFloor
-	index := slices.IndexFunc(s.members, func(other *member) bool { return other != m && other.version.finalFloor >= finalFloor })
+	files, finalFloor := m.versions.Current().Rollups.ListFiles(), m.versions.Current().FinalFloor
+	index := slices.IndexFunc(s.members, func(other *member) bool { return other != m && other.versions.Current().FinalFloor >= finalFloor })
 	if len(files) == 0 || index < 0 {
 		return
 	}
 	s.checkOldSnapshot(m)
 	switch damaged := files[s.random.IntN(len(files))]; s.random.IntN(4) {
 	case 0:
-		requireNoError(s.t, m.fileSystem.FlipBits(m.locateRollupManifest(), 14, 0x10))
+		requireNoError(s.t, m.fileSystem.FlipBits(m.directory.LocateRollupManifest(), 14, 0x10))
 		m.Close()
 		m.testReplica = openReplica(s.t, m.fileSystem, m.options)
 		m.mayHaveQuarantine = true
 		s.coverage["lost rollup manifest"]++
 	case 1:
-		requireNoError(s.t, m.removeFile(damaged.Path()))
+		requireNoError(s.t, m.directory.RemoveFile(damaged.Path()))
 		requireNoError(s.t, errors.Join(m.Scrub(1<<40), m.Scrub(1<<40)))
 	default:
 		if damaged.Damaged() {
 			return
 		}
 		requireNoError(s.t, m.fileSystem.FlipBits(damaged.Path(), s.random.Int64N(damaged.Size), 0x10))
-		if damaged.info.Level != segment.LevelFinal && m.applied >= m.version.purgedIndex {
+		if damaged.Info.Level != segment.LevelFinal && m.applied >= m.versions.Current().PurgedIndex {
 			s.compare(m) // A query may be the first to find it.
 		}
 		requireNoError(s.t, errors.Join(m.Scrub(1<<40), m.Scrub(1<<40)))
@@ -253,23 +254,23 @@ func (s *scenario) compare(m *member) {
 	if m == s.members[0] {
 		s.compareWithoutRollups(m)
 	}
-	for _, stored := range m.version.segments {
-		if stored.FinalFloor() > m.version.floors.Rollups {
+	for _, stored := range m.versions.Current().Segments {
+		if stored.FinalFloor() > m.versions.Current().Floors.Rollups {
 			s.coverage["final rollups"]++
 		}
 	}
-	stored, err := readTombstones(m.version.segments)
+	stored, err := manifest.ReadTombstones(m.versions.Current().Segments)
 	requireNoError(s.t, err)
-	s.coverage["purged tombstone"] += len(stored) - len(m.version.tombstones)
+	s.coverage["purged tombstone"] += len(stored) - len(m.versions.Current().Tombstones)
 	s.coverage["dropped series"] += len(m.snapshot.Catalog().Dropped())
 	if actual := m.snapshot.Catalog().SeriesCount(); actual != len(expected.readings) {
 		s.t.Fatalf("the catalog has %d series, expected %d", actual, len(expected.readings))
 	}
-	rollups := m.version.rollups
-	s.coverage["hour rollups"] += len(rollups.derived[segment.LevelHour])
-	s.coverage["10-minute rollups"] += len(rollups.derived[segment.LevelTenMinutes])
-	s.coverage["invalid rollups"] += len(rollups.invalid)
-	if rollups.index > 0 && rollups.index < m.applied {
+	rollups := m.versions.Current().Rollups
+	s.coverage["hour rollups"] += len(rollups.Derived[segment.LevelHour])
+	s.coverage["10-minute rollups"] += len(rollups.Derived[segment.LevelTenMinutes])
+	s.coverage["invalid rollups"] += len(rollups.Invalid)
+	if rollups.Index > 0 && rollups.Index < m.applied {
 		s.coverage["stale rollups"]++
 	}
 }
@@ -277,7 +278,7 @@ func (s *scenario) compare(m *member) {
 // compareWithoutRollups checks the answers of a copy of m that has no derived rollups, and so reads the readings.
 func (s *scenario) compareWithoutRollups(m *member) {
 	fileSystem := m.fileSystem.Clone()
-	derived := m.version.rollups.listDerived()
+	derived := m.versions.Current().Rollups.ListDerived()
 	for _, stored := range derived {
 		if err := fileSystem.DeleteFile(stored.Path()); !stored.Damaged() { // damageRollups may have deleted it.
 			requireNoError(s.t, err)
@@ -310,9 +311,9 @@ func (s *scenario) checkConvergence() {
 		s.checkOldSnapshot(m)
 		m.applyThrough(s.workload.entries, len(s.workload.entries))
 		requireNoError(s.t, errors.Join(m.flushAll(), m.mergeAll()))
-		if len(m.version.tombstones) > 0 || m.shared.IsFreeingCatalogs() || m.Catalog().Mark() != s.workload.names.Mark() {
+		if len(m.versions.Current().Tombstones) > 0 || m.shared.IsFreeingCatalogs() || m.Catalog().Mark() != s.workload.names.Mark() {
 			s.t.Fatalf("after all merges: %d tombstones in memory, freeing %v, catalog at %+v; expected 0, false, %+v",
-				len(m.version.tombstones), m.shared.IsFreeingCatalogs(), m.Catalog().Mark(), s.workload.names.Mark())
+				len(m.versions.Current().Tombstones), m.shared.IsFreeingCatalogs(), m.Catalog().Mark(), s.workload.names.Mark())
 		}
 		s.compare(m)
 		digest, err := m.snapshot.Digest(context.Background())
@@ -322,14 +323,14 @@ func (s *scenario) checkConvergence() {
 
 		fileCount := 0
 		for _, file := range m.fileSystem.ListFiles(testDirectory) {
-			isQuarantined := m.mayHaveQuarantine && strings.Contains(file.Path, quarantineName) && strings.Contains(file.Path, rollupSuffix)
-			if name := path.Base(file.Path); name != manifestName && name != rollupManifestName && !isQuarantined {
+			isQuarantined := m.mayHaveQuarantine && strings.Contains(file.Path, manifest.QuarantineName) && strings.Contains(file.Path, manifest.RollupSuffix)
+			if name := path.Base(file.Path); name != manifest.FileName && name != manifest.RollupFileName && !isQuarantined {
 				fileCount++
 			}
 		}
 		m.Close()
-		if fileCount != len(m.version.files) || m.fileSystem.OpenFileCount() != 0 {
-			s.t.Fatalf("%d files on disk, %d listed, and %d open", fileCount, len(m.version.files), m.fileSystem.OpenFileCount())
+		if fileCount != len(m.versions.Current().Files) || m.fileSystem.OpenFileCount() != 0 {
+			s.t.Fatalf("%d files on disk, %d listed, and %d open", fileCount, len(m.versions.Current().Files), m.fileSystem.OpenFileCount())
 		}
 	}
 	if slices.ContainsFunc(digests, func(digest Digest) bool {

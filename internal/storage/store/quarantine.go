@@ -1,36 +1,42 @@
 package store
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
 	"path/filepath"
-	"strconv"
+	"slices"
+	"sync"
+
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 // downloadMarginDivisor sets the free space that a download needs besides its own size, for the write-ahead log and manifests.
 const downloadMarginDivisor = 8
 
-type quarantinedFile struct {
-	path      string
-	sizeBytes int64
+// quarantine frees the space of the files that Open has set aside, once a repair has replaced them.
+type quarantine struct {
+	versions *manifest.VersionSet
+	mutex    *sync.Mutex // Store.mutex, which guards the current version.
 }
 
-// shrinkQuarantine deletes quarantined files while they take more space than stays free after the download of incoming,
+// shrink deletes quarantined files while they take more space than stays free after the download of incoming,
 // which is nil if there is none. Any of them may be the last copy of its data, so it deletes only those whose data the
 // store holds again. If incoming does not fit even then, it also deletes those whose data incoming holds.
-func (s *Store) shrinkQuarantine(incoming *Descriptor) {
-	if err := s.removeReplacedFiles(incoming); err != nil {
-		s.shared.options.Logger.Warn("cannot free the quarantine's space", "directory", s.directory, "error", err)
+func (q *quarantine) shrink(incoming *Descriptor) {
+	if err := q.removeReplacedFiles(incoming); err != nil {
+		q.versions.Logger.Warn("cannot free the quarantine's space", "directory", q.versions.Path, "error", err)
 	}
 }
 
-func (s *Store) removeReplacedFiles(incoming *Descriptor) error {
-	files, quarantinedBytes, err := s.listQuarantine()
+func (q *quarantine) removeReplacedFiles(incoming *Descriptor) error {
+	files, quarantinedBytes, err := q.versions.ListQuarantine()
 	if err != nil || len(files) == 0 {
 		return err
 	}
-	spareBytes, err := s.fileSystem.FreeBytes(s.directory)
+	spareBytes, err := q.versions.FileSystem.FreeBytes(q.versions.Path)
 	if err != nil {
 		return err
 	}
@@ -39,23 +45,23 @@ func (s *Store) removeReplacedFiles(incoming *Descriptor) error {
 			if hasRoom() {
 				break
 			}
-			if file.sizeBytes == 0 || !covered.containsFile(file) {
+			if file.SizeBytes == 0 || !covered.containsFile(file) {
 				continue
 			}
-			if err := s.removeFile(file.path); err != nil {
+			if err := q.versions.RemoveFile(file.Path); err != nil {
 				return err
 			}
-			spareBytes += file.sizeBytes
-			quarantinedBytes -= file.sizeBytes
-			files[index].sizeBytes = 0
-			s.shared.options.Logger.Warn("deleted a quarantined file that its repair replaces", "path", file.path, "spare_bytes", spareBytes)
+			spareBytes += file.SizeBytes
+			quarantinedBytes -= file.SizeBytes
+			files[index].SizeBytes = 0
+			q.versions.Logger.Warn("deleted a quarantined file that its repair replaces", "path", file.Path, "spare_bytes", spareBytes)
 		}
 		return nil
 	}
 	if incoming != nil {
 		spareBytes -= incoming.Bytes()
 	}
-	covered := s.findCoverage()
+	covered := q.findCoverage()
 	if err := removeCovered(covered, func() bool { return spareBytes >= quarantinedBytes }); err != nil || incoming == nil {
 		return err
 	}
@@ -63,62 +69,99 @@ func (s *Store) removeReplacedFiles(incoming *Descriptor) error {
 	err = removeCovered(covered, func() bool { return spareBytes >= incoming.Bytes()/downloadMarginDivisor })
 	if err == nil && spareBytes < 0 && quarantinedBytes > 0 {
 		err = fmt.Errorf("a download lacks %d bytes, and %d bytes in %s may be the last copies of their data; move them to another disk",
-			-spareBytes, quarantinedBytes, quarantineName)
+			-spareBytes, quarantinedBytes, manifest.QuarantineName)
 	}
 	return err
 }
 
-// reserveQuarantinedNumbers ensures that no new file gets the name of a quarantined one; see identifySegment.
-func (s *Store) reserveQuarantinedNumbers() error {
-	files, _, err := s.listQuarantine()
-	for _, file := range files {
-		if number, err := parseFileNumber(filepath.Base(file.path)); err == nil {
-			s.lastFileNumber = max(s.lastFileNumber, number)
-		}
-	}
-	return err
+// coverage describes intact segments and final rollup files, and decides whether they hold the data of a quarantined file.
+type coverage struct {
+	quarantine *quarantine
+	segments   []segment.Header // Ascending by First.
+	finalDays  []row.TimeRange  // Ascending by Min.
+	// hasDiscardedEntries holds the quarantine directories with a segment that a forced recovery may have given up.
+	hasDiscardedEntries map[string]bool
 }
 
-// listQuarantine returns the files that Open has set aside, and their total size. Segments come first.
-func (s *Store) listQuarantine() (files []quarantinedFile, totalBytes int64, err error) {
-	root := filepath.Join(s.directory, quarantineName)
-	directories, err := s.fileSystem.List(root)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, nil
-	} else if err != nil {
-		return nil, 0, err
+func (q *quarantine) findCoverage() *coverage {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	covered := &coverage{quarantine: q, hasDiscardedEntries: map[string]bool{}}
+	for _, stored := range manifest.SortByFirst(manifest.RemoveDamaged(q.versions.Current().Segments)) {
+		covered.segments = append(covered.segments, stored.Header)
 	}
-	var rollups []quarantinedFile
-	for _, directory := range directories {
-		if _, err := strconv.Atoi(directory); err != nil { // No peer has what a forced recovery has set aside.
-			continue
-		}
-		names, err := s.fileSystem.List(filepath.Join(root, directory))
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, name := range names {
-			path := filepath.Join(root, directory, name)
-			file := quarantinedFile{path, s.measureFile(path)}
-			switch filepath.Ext(name) {
-			case segmentSuffix:
-				files = append(files, file)
-			case rollupSuffix:
-				rollups = append(rollups, file)
-			}
-			totalBytes += file.sizeBytes
+	for _, stored := range q.versions.Current().Rollups.Finals {
+		if !stored.Damaged() {
+			covered.finalDays = append(covered.finalDays, stored.Info.Days)
 		}
 	}
-	return append(files, rollups...), totalBytes, nil
+	return covered
 }
 
-// measureFile returns 0 for an unreadable file.
-func (s *Store) measureFile(path string) int64 {
-	file, err := s.fileSystem.Open(path)
+// addFile adds a file of a peer.
+func (c *coverage) addFile(descriptor Descriptor) {
+	if descriptor.IsRollup() {
+		c.finalDays = append(c.finalDays, descriptor.Days)
+		slices.SortFunc(c.finalDays, func(left, right row.TimeRange) int { return cmp.Compare(left.Min, right.Min) })
+	} else {
+		c.segments = append(c.segments, segment.Header{First: descriptor.First, Last: descriptor.Last})
+		slices.SortFunc(c.segments, func(left, right segment.Header) int { return cmp.Compare(left.First, right.First) })
+	}
+}
+
+// containsFile reports false for a file that it cannot identify. The caller passes a directory's segments before its rollup files.
+func (c *coverage) containsFile(file manifest.QuarantinedFile) bool {
+	q := c.quarantine
+	directory := filepath.Dir(file.Path)
+	if filepath.Ext(file.Path) == manifest.RollupSuffix {
+		// A rollup file does not record its epoch. A derived one holds nothing that segments do not.
+		header, err := segment.IdentifyRollup(q.versions.Cache, q.versions.FileSystem, file.Path, file.SizeBytes)
+		return err == nil && (header.Level != segment.LevelFinal || !c.hasDiscardedEntries[directory] && c.containsDays(header.Days))
+	}
+	header, err := q.identifySegment(file)
 	if err != nil {
-		return 0
+		return false
 	}
-	defer file.Close()
-	sizeBytes, _ := file.Size()
-	return sizeBytes
+	// A forced recovery reuses indexes. Only a log that reaches header.Last in the same epoch is known to have the same entries.
+	epoch := consensus.EpochOf(header.Last.Term)
+	uncoveredIndex := header.First
+	var hasSameEntries, hasLaterEpoch bool
+	for _, other := range c.segments {
+		if other.First <= uncoveredIndex {
+			uncoveredIndex = max(uncoveredIndex, other.Last.Index+1)
+		}
+		otherEpoch := consensus.EpochOf(other.Last.Term)
+		hasSameEntries = hasSameEntries || otherEpoch == epoch && other.Last.Index >= header.Last.Index
+		hasLaterEpoch = hasLaterEpoch || otherEpoch > epoch
+	}
+	if hasLaterEpoch && !hasSameEntries {
+		c.hasDiscardedEntries[directory] = true
+	}
+	return hasSameEntries && uncoveredIndex > header.Last.Index
+}
+
+// identifySegment uses the manifest's entry if the footer is unreadable. An earlier release may have reused the name of
+// a quarantined file, so the size must agree, or the checksum of the first page, which depends on the log range.
+func (q *quarantine) identifySegment(file manifest.QuarantinedFile) (segment.Header, error) {
+	header, err := segment.IdentifySegment(q.versions.Cache, q.versions.FileSystem, file.Path, file.SizeBytes)
+	listed, isListed := q.versions.LostSegments[filepath.Base(file.Path)]
+	if err == nil || !isListed {
+		return header, err
+	}
+	if listed.Size == file.SizeBytes {
+		return listed.Info.Header, nil
+	}
+	opened := segment.NewFile(q.versions.Cache, q.versions.FileSystem, file.Path, file.SizeBytes, listed.Info)
+	defer opened.Close()
+	_, err = opened.ReadVerified(make([]byte, 1), 0)
+	return listed.Info.Header, err
+}
+
+func (c *coverage) containsDays(days row.TimeRange) bool {
+	for _, other := range c.finalDays {
+		if other.Contains(days.Min) {
+			days.Min = other.Max + 1
+		}
+	}
+	return days.Min > days.Max
 }

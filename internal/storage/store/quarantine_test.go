@@ -12,13 +12,14 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // reopenWithDamagedManifest moves all segments and rollup files of s to quarantine.
 func (s *scriptedStore) reopenWithDamagedManifest() {
-	requireNoError(s.t, s.fileSystem.FlipBits(filepath.Join(testDirectory, manifestName), 20, 1))
+	requireNoError(s.t, s.fileSystem.FlipBits(filepath.Join(testDirectory, manifest.FileName), 20, 1))
 	reopened, report, err := Open(s.fileSystem, testDirectory, NewShared(s.options))
 	if err != nil || !report.Damaged {
 		s.t.Fatalf("Open returned %+v and %v, expected damage", report, err)
@@ -29,7 +30,7 @@ func (s *scriptedStore) reopenWithDamagedManifest() {
 // requireQuarantined fails unless the quarantine has a file that was at path.
 func (s *scriptedStore) requireQuarantined(path string) {
 	s.t.Helper()
-	if names, err := s.fileSystem.List(filepath.Join(testDirectory, quarantineName, "1")); !slices.Contains(names, filepath.Base(path)) {
+	if names, err := s.fileSystem.List(filepath.Join(testDirectory, manifest.QuarantineName, "1")); !slices.Contains(names, filepath.Base(path)) {
 		s.t.Fatalf("the quarantine holds %v (error: %v), expected %s", names, err, filepath.Base(path))
 	}
 }
@@ -48,7 +49,7 @@ func (s *scriptedStore) attemptDownloads(descriptor Descriptor) {
 func TestQuarantineKeepsSegmentsThatNoPeerHas(t *testing.T) {
 	t.Parallel()
 	sender, damaged := newDailyStore(t, 1), newDailyStore(t, 10)
-	segments := damaged.version.segments
+	segments := damaged.versions.Current().Segments
 	damaged.reopenWithDamagedManifest()
 	pinned := sender.PinSegment(1)
 	defer pinned.Release()
@@ -63,7 +64,7 @@ func TestQuarantineKeepsFinalRollupsThatNoPeerHas(t *testing.T) {
 	sender, damaged := newDailyStore(t, 4), newDailyStore(t, 4)
 	sender.expireReadings(1)
 	damaged.expireReadings(3)
-	final := damaged.version.rollups.findFinal(2 * segment.Day)
+	final := damaged.versions.Current().Rollups.FindFinal(2 * segment.Day)
 	damaged.reopenWithDamagedManifest()
 	pinned := sender.PinRollups(0)
 	defer pinned.Release()
@@ -76,15 +77,15 @@ func TestQuarantineKeepsFilesThatAForcedRecoveryGaveUp(t *testing.T) {
 	sender, damaged := newDailyStore(t, 4), newDailyStore(t, 4)
 	sender.expireReadings(3)
 	damaged.expireReadings(3)
-	files := damaged.version.files[:len(damaged.version.segments)]
-	final := damaged.version.rollups.findFinal(0)
+	files := damaged.versions.Current().Files[:len(damaged.versions.Current().Segments)]
+	final := damaged.versions.Current().Rollups.FindFinal(0)
 	damaged.reopenWithDamagedManifest()
 	// The new epoch reuses the indexes and the days of the quarantined files.
 	damaged.Seal(Position{Index: 100, Term: consensus.NewEpochTerm(1, 0)})
 	requireNoError(t, damaged.Flush())
 	damaged.attemptDownloads(Descriptor{First: 1, Last: Position{Index: 200, Term: consensus.NewEpochTerm(1, 0)}, Files: []FileInfo{{Size: 1 << 20}}})
 	damaged.attemptDownloads(Descriptor{Days: segment.Before(math.MaxInt64 / segment.Day * segment.Day), Files: []FileInfo{{Size: 1 << 20}}})
-	for _, stored := range append(slices.Clone(files), &final.storedFile) {
+	for _, stored := range append(slices.Clone(files), &final.StoredFile) {
 		damaged.requireQuarantined(stored.Path())
 	}
 }
@@ -94,7 +95,7 @@ func TestRepairOnASmallDiskReplacesQuarantinedFinalRollups(t *testing.T) {
 	sender, damaged := newDailyStore(t, 4), newDailyStore(t, 4)
 	sender.expireReadings(4)
 	damaged.expireReadings(4)
-	sizeBytes := damaged.version.rollups.findFinal(0).Size
+	sizeBytes := damaged.versions.Current().Rollups.FindFinal(0).Size
 	damaged.reopenWithDamagedManifest()
 	damaged.fileSystem.SetCapacity(damaged.fileSystem.UsedBytes() + sizeBytes/2)
 	for damaged.applied < sender.applied {
@@ -106,7 +107,7 @@ func TestRepairOnASmallDiskReplacesQuarantinedFinalRollups(t *testing.T) {
 func TestRepairOnASmallDiskReplacesASegmentWithoutAFooter(t *testing.T) {
 	t.Parallel()
 	sender, damaged := newDailyStore(t, 4), newDailyStore(t, 4)
-	truncated := damaged.version.segments[0]
+	truncated := damaged.versions.Current().Segments[0]
 	content, err := vfs.ReadFile(damaged.fileSystem, truncated.Path())
 	requireNoError(t, errors.Join(err, vfs.WriteFileAtomically(damaged.fileSystem, truncated.Path(), content[:len(content)-100])))
 	for range 2 { // The second Open finds the file in quarantine.
@@ -133,9 +134,9 @@ func TestKnownIssueLargeQuarantinedSegmentBlocksARepair(t *testing.T) {
 		damaged.write(row.BatchHeader{}, makeNoise(random, powerSeries, selectDays(day, 1), 50e9)...)
 	}
 	damaged.flush()
-	segments := damaged.version.segments
-	if len(segments) != 1 || len(sender.version.segments) < 4 {
-		t.Fatalf("the stores have %d and %d segments, expected 1 and at least 4", len(segments), len(sender.version.segments))
+	segments := damaged.versions.Current().Segments
+	if len(segments) != 1 || len(sender.versions.Current().Segments) < 4 {
+		t.Fatalf("the stores have %d and %d segments, expected 1 and at least 4", len(segments), len(sender.versions.Current().Segments))
 	}
 	damaged.fileSystem.SetCapacity(damaged.fileSystem.UsedBytes() + segments[0].Size/8)
 	damaged.reopenWithDamagedManifest()
@@ -159,15 +160,15 @@ func TestQuarantineKeepsAnEarlierSegmentWithTheSizeOfALostOne(t *testing.T) {
 		damaged.Store, _, err = Open(damaged.fileSystem, testDirectory, NewShared(damaged.options))
 		requireNoError(t, err)
 	}
-	earlier := damaged.version.segments[0]
+	earlier := damaged.versions.Current().Segments[0]
 	damaged.reopenWithDamagedManifest()
 	reopenStore() // Only the quarantine has numbered files now.
 	// A forced recovery has given up the earlier segment, so no peer has its entries.
 	last := Position{Index: earlier.Last.Index, Term: consensus.NewEpochTerm(1, 0)}
 	damaged.Seal(last)
 	requireNoError(t, damaged.Flush())
-	lost := damaged.version.segments[0]
-	earlierPath := filepath.Join(testDirectory, quarantineName, "1", filepath.Base(earlier.Path()))
+	lost := damaged.versions.Current().Segments[0]
+	earlierPath := filepath.Join(testDirectory, manifest.QuarantineName, "1", filepath.Base(earlier.Path()))
 	content, err := vfs.ReadFile(damaged.fileSystem, earlierPath)
 	requireNoError(t, err)
 	requireNoError(t, vfs.WriteFileAtomically(damaged.fileSystem, earlierPath, content[:lost.Size]))

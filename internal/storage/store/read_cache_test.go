@@ -65,7 +65,7 @@ func TestDashboardsEqualModel(t *testing.T) {
 			snapshot := store.Snapshot()
 			reader, first := snapshot.NewReader(), catalog.Selection{Fields: []row.FieldIndex{0}}
 			for _, entry := range snapshot.cache.windows.All() {
-				if entry.table != nil && len(snapshot.version.segments) > 0 {
+				if entry.table != nil && len(snapshot.version.Segments) > 0 {
 					advancedCount++
 					if snapshot.listMemtablesFrom(entry.position) == nil {
 						t.Fatalf("seed %d, index %d: a flush left a window at %+v", seed, index, entry.position)

@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/blockcache"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 const (
@@ -127,7 +128,7 @@ func (r *Reader) openSegment(rank int) *segment.Reader {
 	}
 	reader := r.segmentReaders[rank]
 	if reader.File() == nil {
-		reader.Reset(r.snapshot.version.segments[rank].File, &r.decoder, segment.RandomAccess)
+		reader.Reset(r.snapshot.version.Segments[rank].File, &r.decoder, segment.RandomAccess)
 	}
 	return reader
 }
@@ -152,7 +153,7 @@ func (r *Reader) beginSource(selection catalog.Selection) {
 
 // appendDeleted appends the ranges of field that tombstones after cleanedIndex hide.
 func (r *Reader) appendDeleted(dst []row.TimeRange, field row.FieldIndex, cleanedIndex topology.LogIndex) []row.TimeRange {
-	for _, tombstone := range selectLaterTombstones(r.tombstones, cleanedIndex) {
+	for _, tombstone := range manifest.SelectLaterTombstones(r.tombstones, cleanedIndex) {
 		if tombstone.HasSeries(r.source, field) {
 			dst = append(dst, tombstone.TimesOf(r.source))
 		}
@@ -178,11 +179,11 @@ func (r *Reader) addFragment(rank int, times row.TimeRange, cleanedIndex topolog
 
 // addSegmentFragment returns the current source's fragment in a segment, or nil if it has nothing within times.
 func (r *Reader) addSegmentFragment(rank int, times row.TimeRange) (*fragment, error) {
-	if r.snapshot.version.lacksTombstones {
-		return nil, errLacksTombstones
+	if r.snapshot.version.LacksTombstones {
+		return nil, manifest.ErrLacksTombstones
 	}
-	stored := r.snapshot.version.segments[rank]
-	if mayHold, err := stored.mayHold(r.source, times); !mayHold {
+	stored := r.snapshot.version.Segments[rank]
+	if mayHold, err := stored.MayHold(r.source, times); !mayHold {
 		return nil, err
 	}
 	reader := r.openSegment(rank)
@@ -190,7 +191,7 @@ func (r *Reader) addSegmentFragment(rank int, times row.TimeRange) (*fragment, e
 	if !found || !entry.Times.Overlaps(times) {
 		return nil, err
 	}
-	added := r.addFragment(rank, entry.Times, stored.cleanedIndex.Load())
+	added := r.addFragment(rank, entry.Times, stored.CleanedIndex.Load())
 	added.reader = reader
 	if rank < r.lazyRankCount {
 		if r.lazyRanks == nil {
@@ -204,9 +205,9 @@ func (r *Reader) addSegmentFragment(rank int, times row.TimeRange) (*fragment, e
 // loadFragments finds the selection's data within times in the layers that reach the log index firstIndex.
 func (r *Reader) loadFragments(selection catalog.Selection, times row.TimeRange, firstIndex topology.LogIndex) error {
 	r.beginSource(selection)
-	segmentCount := len(r.snapshot.version.segments)
+	segmentCount := len(r.snapshot.version.Segments)
 	r.mergeEnd = times.Max
-	for rank := max(r.snapshot.version.findFirstRank(times.Min), r.snapshot.version.findRankAfter(max(firstIndex, 1)-1)); rank < segmentCount; rank++ {
+	for rank := max(r.snapshot.version.FindFirstRank(times.Min), r.snapshot.version.FindRankAfter(max(firstIndex, 1)-1)); rank < segmentCount; rank++ {
 		if _, err := r.addSegmentFragment(rank, times); err != nil {
 			return err
 		}
@@ -254,8 +255,8 @@ func (r *Reader) listOverlappingRanks(times row.TimeRange) []int {
 	if isKnown {
 		return ranks
 	}
-	for rank := current.findFirstRank(days.Min); rank < len(current.segments); rank++ {
-		if current.segments[rank].Times.Overlaps(days) {
+	for rank := current.FindFirstRank(days.Min); rank < len(current.Segments); rank++ {
+		if current.Segments[rank].Times.Overlaps(days) {
 			ranks = append(ranks, rank)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 func TestRemovalsFreeSpaceBehindAMergeThatDoesNotFit(t *testing.T) {
@@ -61,7 +62,7 @@ func TestQuarantineYieldsItsSpaceOnlyToARepairThatNeedsIt(t *testing.T) {
 			fileSystem.SetCapacity(fileSystem.UsedBytes() + damaged.Stats().SegmentBytes/2)
 		}
 		damaged.reopenWithDamagedManifest()
-		quarantine := filepath.Join(testDirectory, quarantineName)
+		quarantine := filepath.Join(testDirectory, manifest.QuarantineName)
 		fileCount := len(fileSystem.ListFiles(quarantine))
 		for damaged.applied < sender.applied {
 			requireNoError(t, damaged.installFrom(sender.Store, damaged.applied+1))

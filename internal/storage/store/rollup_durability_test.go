@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -18,7 +19,7 @@ func TestRollupFilesAreDurableBeforeTheirManifest(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	switchCount := 0
 	store.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
-		if operation == memfs.OperationRename && strings.Contains(path, rollupManifestName) {
+		if operation == memfs.OperationRename && strings.Contains(path, manifest.RollupFileName) {
 			switchCount++
 		}
 		for count := 0; count < 20 && operation == memfs.OperationSyncDirectory; count++ {
@@ -28,8 +29,8 @@ func TestRollupFilesAreDurableBeforeTheirManifest(t *testing.T) {
 	})
 	store.write(row.BatchHeader{}, makeNoise(random, powerSeries, selectDays(2, 1), 50e9)...)
 	store.expireReadings(1)
-	if switchCount == 0 || len(store.version.rollups.finals) == 0 {
-		t.Fatalf("%d manifest switches and %d final rollup files, expected some of each", switchCount, len(store.version.rollups.finals))
+	if switchCount == 0 || len(store.versions.Current().Rollups.Finals) == 0 {
+		t.Fatalf("%d manifest switches and %d final rollup files, expected some of each", switchCount, len(store.versions.Current().Rollups.Finals))
 	}
 }
 
@@ -38,7 +39,7 @@ func TestEveryFlippedByteOfARollupFileIsDetected(t *testing.T) {
 	store := newDailyStore(t, 0)
 	store.write(row.BatchHeader{}, makeNoise(rand.New(rand.NewPCG(1, 1)), powerSeries, row.TimeRange{Min: 0, Max: 2 * segment.Hour}, 50e9)...)
 	store.expireReadings(1)
-	final := store.version.rollups.finals[0]
+	final := store.versions.Current().Rollups.Finals[0]
 	for offset := range final.Size {
 		fileSystem := store.fileSystem.Clone()
 		requireNoError(t, fileSystem.FlipBits(final.Path(), offset, 0x10))

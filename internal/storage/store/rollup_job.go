@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -37,7 +38,7 @@ type rollupOutput struct {
 	number uint64
 	file   vfs.File // Nil once it is finished.
 	writer segment.RollupWriter
-	stored *storedRollup
+	stored *manifest.Rollup
 }
 
 // runRollupJob calls work with a new job, and then drops the files that it did not commit.
@@ -54,11 +55,11 @@ func (s *Store) runRollupJob(ctx context.Context, snapshot *Snapshot, work rollu
 			_ = job.finishOutput(output, err) // The file is dropped.
 		}
 		if output != nil {
-			s.unpinFile(&output.stored.storedFile)
+			s.versions.UnpinFile(&output.stored.StoredFile)
 		}
 	}
-	if errors.Is(err, ErrCorruption) && snapshot.version.rollups.hasDamagedDerived() {
-		s.hasDamagedRollups.Store(true) // The next job drops the file.
+	if errors.Is(err, ErrCorruption) && snapshot.version.Rollups.HasDamagedDerived() {
+		s.versions.HasDamagedRollups.Store(true) // The next job drops the file.
 		s.shared.options.Logger.Error("a damaged rollup file is rebuilt", "error", err)
 		return nil
 	}
@@ -67,11 +68,11 @@ func (s *Store) runRollupJob(ctx context.Context, snapshot *Snapshot, work rollu
 
 // beginOutput starts the file of a level. days matters for a final file only.
 func (j *rollupJob) beginOutput(level segment.Level, days row.TimeRange, tileBytes int) error {
-	number, err := j.store.allocateRollupNumber()
+	number, err := j.store.versions.AllocateRollupNumber()
 	if err != nil {
 		return err
 	}
-	file, err := j.store.fileSystem.Create(j.store.locateRollup(number))
+	file, err := j.store.directory.FileSystem.Create(j.store.directory.LocateRollup(number))
 	if err != nil {
 		return err
 	}
@@ -88,8 +89,8 @@ func (j *rollupJob) finishOutput(output *rollupOutput, err error) error {
 		result, err = output.writer.Finish()
 	}
 	j.store.shared.rollupBytes.Add(result.Size)
-	output.stored = j.store.newRollup(output.number, result)
-	j.store.adoptFile(&output.stored.storedFile)
+	output.stored = j.store.directory.NewRollup(output.number, result)
+	j.store.versions.AdoptFile(&output.stored.StoredFile)
 	return errors.Join(err, output.file.Close())
 }
 
@@ -110,8 +111,8 @@ func (j *rollupJob) writeRecords(level segment.Level, field row.FieldIndex, reco
 }
 
 // commit makes the files durable, and then changes the rollup set. A level without a file is nil in written.
-func (j *rollupJob) commit(edit func(next *rollupSet, current *version, written []*storedRollup)) error {
-	written := make([]*storedRollup, len(j.outputs))
+func (j *rollupJob) commit(edit func(next *manifest.RollupSet, current *manifest.Version, written []*manifest.Rollup)) error {
+	written := make([]*manifest.Rollup, len(j.outputs))
 	for level, output := range j.outputs {
 		if output == nil {
 			continue
@@ -121,12 +122,12 @@ func (j *rollupJob) commit(edit func(next *rollupSet, current *version, written 
 		}
 		written[level] = output.stored
 	}
-	if err := j.store.fileSystem.SyncDirectory(j.store.directory); err != nil {
+	if err := j.store.directory.FileSystem.SyncDirectory(j.store.directory.Path); err != nil {
 		return err
 	}
 	failpoint.Reach(failpoint.BeforeRollupSwitch)
 	defer failpoint.Reach(failpoint.AfterRollupSwitch)
-	return j.store.commitRollups(func(next *rollupSet, current *version) { edit(next, current, written) })
+	return j.store.versions.CommitRollups(func(next *manifest.RollupSet, current *manifest.Version) { edit(next, current, written) })
 }
 
 // visitSources calls visit with all fields of each source, in ascending order, after making it the reader's current one.
@@ -138,7 +139,7 @@ func (j *rollupJob) visitSources(visit func(catalog.Selection) error) error {
 			continue
 		}
 		j.reader.beginSource(selection)
-		j.reader.lazyRankCount = len(j.snapshot.version.segments)
+		j.reader.lazyRankCount = len(j.snapshot.version.Segments)
 		if err := cmp.Or(visit(selection), admission.Yield(j.ctx)); err != nil {
 			return err
 		}
@@ -198,13 +199,13 @@ func (c *recordCollector) visitRecords(_ row.FieldIndex, records []rollup.Record
 func (j *rollupJob) choosePiece(times row.TimeRange) row.TimeRange {
 	type sample struct{ timestamp, sizeBytes int64 }
 	var samples []sample
-	for _, stored := range j.snapshot.version.segments {
+	for _, stored := range j.snapshot.version.Segments {
 		for _, quantile := range stored.Quantiles {
 			samples = append(samples, sample{quantile, stored.Size / segment.QuantileCount})
 		}
 	}
-	for _, stored := range j.snapshot.version.rollups.finals {
-		samples = append(samples, sample{stored.info.MedianTime, stored.Size})
+	for _, stored := range j.snapshot.version.Rollups.Finals {
+		samples = append(samples, sample{stored.Info.MedianTime, stored.Size})
 	}
 	samples = slices.DeleteFunc(samples, func(candidate sample) bool { return !times.Contains(candidate.timestamp) })
 	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.timestamp, right.timestamp) })

@@ -7,6 +7,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 // rollupCursor is a reader's position in one rollup file.
 type rollupCursor struct {
-	stored *storedRollup
+	stored *manifest.Rollup
 	reader segment.Reader
 
 	source    row.SourceID
@@ -34,7 +35,7 @@ type rollupCursor struct {
 
 // rollupCursors holds a reader's cursors, and reuses them in turn.
 type rollupCursors struct {
-	byFile  map[*storedRollup]*rollupCursor
+	byFile  map[*manifest.Rollup]*rollupCursor
 	storage []*rollupCursor
 	count   int // Of the cursors that were opened.
 
@@ -42,12 +43,12 @@ type rollupCursors struct {
 	deleted []row.TimeRange
 }
 
-func (c *rollupCursors) open(stored *storedRollup) *rollupCursor {
+func (c *rollupCursors) open(stored *manifest.Rollup) *rollupCursor {
 	if cursor := c.byFile[stored]; cursor != nil {
 		return cursor
 	}
 	if c.byFile == nil {
-		c.byFile = map[*storedRollup]*rollupCursor{}
+		c.byFile = map[*manifest.Rollup]*rollupCursor{}
 	}
 	index := c.count % maxRollupCursors
 	if index == len(c.storage) {
@@ -79,8 +80,8 @@ func (c *rollupCursors) detach() {
 }
 
 // findChunks returns the chunks that the current source's field has within times in a rollup file.
-func (r *Reader) findChunks(stored *storedRollup, field row.FieldIndex, times row.TimeRange) (*rollupCursor, []segment.Chunk, error) {
-	if !stored.info.Times.Overlaps(times) {
+func (r *Reader) findChunks(stored *manifest.Rollup, field row.FieldIndex, times row.TimeRange) (*rollupCursor, []segment.Chunk, error) {
+	if !stored.Info.Times.Overlaps(times) {
 		return nil, nil, nil
 	}
 	cursor := r.rollups.open(stored)
@@ -89,7 +90,7 @@ func (r *Reader) findChunks(stored *storedRollup, field row.FieldIndex, times ro
 		cursor.chunks = cursor.chunks[:0]
 		entry, found, err := cursor.reader.FindSource(r.source)
 		if found {
-			cursor.chunks, err = cursor.reader.ReadChunks(cursor.chunks, entry, stored.info.Level)
+			cursor.chunks, err = cursor.reader.ReadChunks(cursor.chunks, entry, stored.Info.Level)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -110,7 +111,7 @@ func (r *Reader) findChunks(stored *storedRollup, field row.FieldIndex, times ro
 }
 
 // addChunkTimes adds the buckets that the chunks of the current source's field span within times.
-func (r *Reader) addChunkTimes(set segment.TimeSet, files []*storedRollup, field row.FieldIndex, times row.TimeRange) (segment.TimeSet, error) {
+func (r *Reader) addChunkTimes(set segment.TimeSet, files []*manifest.Rollup, field row.FieldIndex, times row.TimeRange) (segment.TimeSet, error) {
 	for _, stored := range files {
 		_, chunks, err := r.findChunks(stored, field, times)
 		if err != nil {
@@ -133,9 +134,9 @@ func (r *Reader) appendChunk(dst []rollup.Record, cursor *rollupCursor, chunk se
 	} else {
 		dst, err = cursor.appendPart(dst, chunk, times, omitted)
 	}
-	r.rollups.deleted = r.appendDeleted(r.rollups.deleted[:0], chunk.Field, cursor.stored.cleanedIndex.Load())
+	r.rollups.deleted = r.appendDeleted(r.rollups.deleted[:0], chunk.Field, cursor.stored.CleanedIndex.Load())
 	for _, deleted := range r.rollups.deleted {
-		applyDeletion(selectRecords(dst[start:], segment.Widen(deleted, cursor.stored.info.Level.Width())), deleted)
+		applyDeletion(selectRecords(dst[start:], segment.Widen(deleted, cursor.stored.Info.Level.Width())), deleted)
 	}
 	return dst, err
 }
@@ -177,7 +178,7 @@ func applyDeletion(records []rollup.Record, deleted row.TimeRange) {
 
 // loadRecords stores in dst's memory the records that files, which have one derived level and ascend by age, hold
 // of the current source's field within times. times consists of whole buckets.
-func (r *Reader) loadRecords(dst []rollup.Record, files []*storedRollup, field row.FieldIndex, times row.TimeRange, omitted rollup.Fields,
+func (r *Reader) loadRecords(dst []rollup.Record, files []*manifest.Rollup, field row.FieldIndex, times row.TimeRange, omitted rollup.Fields,
 ) ([]rollup.Record, error) {
 	dst = dst[:0]
 	for _, stored := range files {
@@ -189,7 +190,7 @@ func (r *Reader) loadRecords(dst []rollup.Record, files []*storedRollup, field r
 		if err != nil {
 			return dst[:0], err
 		}
-		dst = overlayRecords(dst, olderCount, stored.info.Level.Width(), &r.rollups.scratch)
+		dst = overlayRecords(dst, olderCount, stored.Info.Level.Width(), &r.rollups.scratch)
 	}
 	return dst, nil
 }

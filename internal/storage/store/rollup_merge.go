@@ -7,19 +7,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
-// findRollupFloor returns the timestamp below which a level's records are of no use.
-func (v *version) findRollupFloor(level segment.Level) int64 {
-	if level == segment.LevelTenMinutes {
-		return max(v.floors.Rollups, v.finalFloor)
-	}
-	return v.floors.Rollups
-}
-
 // mergeRollups replaces neighbors of one derived level with their net effect, without deleted and expired records.
-func (j *rollupJob) mergeRollups(inputs []*storedRollup) error {
-	level := inputs[0].info.Level
+func (j *rollupJob) mergeRollups(inputs []*manifest.Rollup) error {
+	level := inputs[0].Info.Level
 	tileBytes := j.store.shared.options.RollupTileBytes
 	if level == segment.LevelTenMinutes { // Long queries read only their edges from it.
 		tileBytes = 0
@@ -27,7 +20,7 @@ func (j *rollupJob) mergeRollups(inputs []*storedRollup) error {
 	if err := j.beginOutput(level, segment.NoTime, tileBytes); err != nil {
 		return err
 	}
-	retained := segment.From(j.snapshot.version.findRollupFloor(level))
+	retained := segment.From(j.snapshot.version.FindRollupFloor(level))
 	var spans segment.TimeSet
 	var records []rollup.Record
 	copySeries := func(field row.FieldIndex) (err error) {
@@ -52,13 +45,13 @@ func (j *rollupJob) mergeRollups(inputs []*storedRollup) error {
 	if err != nil {
 		return err
 	}
-	return j.commit(func(next *rollupSet, _ *version, written []*storedRollup) {
+	return j.commit(func(next *manifest.RollupSet, _ *manifest.Version, written []*manifest.Rollup) {
 		replacement := written[level : level+1]
-		if len(replacement[0].info.Times) == 0 {
+		if len(replacement[0].Info.Times) == 0 {
 			replacement = nil
 		}
-		start := slices.Index(next.derived[level], inputs[0])
-		next.derived[level] = slices.Replace(next.derived[level], start, start+len(inputs), replacement...)
+		start := slices.Index(next.Derived[level], inputs[0])
+		next.Derived[level] = slices.Replace(next.Derived[level], start, start+len(inputs), replacement...)
 	})
 }
 
@@ -68,8 +61,8 @@ func (j *rollupJob) writeFinalRollups(days row.TimeRange) error {
 	if err := j.writeFinalRecords(days); err != nil {
 		return err
 	}
-	return j.commit(func(next *rollupSet, _ *version, written []*storedRollup) {
-		next.insertFinal(written[segment.LevelFinal])
+	return j.commit(func(next *manifest.RollupSet, _ *manifest.Version, written []*manifest.Rollup) {
+		next.InsertFinal(written[segment.LevelFinal])
 	})
 }
 
@@ -81,9 +74,9 @@ func (j *rollupJob) writeFinalRecords(days row.TimeRange) error {
 	current := j.snapshot.version
 	collector := &j.collector
 	times := segment.Intersect(days, segment.From(j.snapshot.floors.Rollups))
-	isReplacement := days.Max < current.finalFloor
+	isReplacement := days.Max < current.FinalFloor
 	// The current declaration may lack series that were directions when these days expired.
-	keepsAllDirections := isReplacement || days.Min < current.findReplacedFloor()
+	keepsAllDirections := isReplacement || days.Min < findReplacedFloor(current)
 	var complete []rollup.Record
 	collector.reset(0, segment.TenMinutes, false)
 	collector.VisitRecords = func(field row.FieldIndex, records []rollup.Record) (int, error) {
@@ -93,7 +86,7 @@ func (j *rollupJob) writeFinalRecords(days row.TimeRange) error {
 	}
 	copySeries := func(field row.FieldIndex, usesRollups bool) (err error) {
 		collector.reset(field, segment.TenMinutes, keepsAllDirections || j.isDirection(field))
-		if usesRollups && !keepsAllDirections && (!j.isDirection(field) || !current.rollups.undeclared.Overlaps(times)) {
+		if usesRollups && !keepsAllDirections && (!j.isDirection(field) || !current.Rollups.Undeclared.Overlaps(times)) {
 			err = j.reader.sendThroughRollups(times, &collector.Scanner)
 		} else {
 			err = j.reader.sendBase(times, &collector.Scanner)
@@ -113,26 +106,26 @@ func (j *rollupJob) writeFinalRecords(days row.TimeRange) error {
 }
 
 // cleanRollups rewrites a file without what later tombstones hide, unless they name none of its sources.
-func (j *rollupJob) cleanRollups(stored *storedRollup) error {
-	isAffected, err := hasDeletedSource(&stored.storedFile, findPendingRollupTombstones(j.snapshot.version, stored))
+func (j *rollupJob) cleanRollups(stored *manifest.Rollup) error {
+	isAffected, err := stored.HasDeletedSource(j.snapshot.version.FindPendingRollupTombstones(stored))
 	switch {
 	case err != nil:
 		return err
 	case !isAffected:
-		stored.cleanedIndex.Store(j.snapshot.DurableIndex())
+		stored.CleanedIndex.Store(j.snapshot.DurableIndex())
 		return nil
 	}
-	return j.rewriteRollups([]*storedRollup{stored})
+	return j.rewriteRollups([]*manifest.Rollup{stored})
 }
 
 // rewriteRollups replaces neighbors of any level with one file.
-func (j *rollupJob) rewriteRollups(inputs []*storedRollup) error {
-	if inputs[0].info.Level != segment.LevelFinal {
+func (j *rollupJob) rewriteRollups(inputs []*manifest.Rollup) error {
+	if inputs[0].Info.Level != segment.LevelFinal {
 		return j.mergeRollups(inputs)
 	}
 	days := segment.NoTime
 	for _, stored := range inputs {
-		days = segment.Union(days, stored.info.Days)
+		days = segment.Union(days, stored.Info.Days)
 	}
 	return j.writeFinalRollups(days)
 }

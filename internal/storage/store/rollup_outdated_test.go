@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 // countScannedRecords returns the number of rollup records that a scan of the first series receives.
@@ -30,10 +31,10 @@ func TestIntegralsAvoidRollupsOfFormat5UntilTheyAreRebuilt(t *testing.T) {
 	t.Parallel()
 	store := newDailyStore(t, 4)
 	format := new(topology.ClusterFormat)
-	store.shared.options.Format = format
-	requireNoError(t, store.commitRollups(func(*rollupSet, *version) {}))
 	store.options.Format = format
 	fileSystem := store.fileSystem.Crash(nil)
+	requireNoError(t, openReplica(t, fileSystem, store.options).versions.CommitRollups(func(*manifest.RollupSet, *manifest.Version) {}))
+	fileSystem = fileSystem.Crash(nil)
 	reopened := openReplica(t, fileSystem, store.options)
 	integralCount, otherCount := countScannedRecords(t, reopened.Store, 0), countScannedRecords(t, reopened.Store, rollup.FieldIntegrals)
 	if integralCount != 0 || otherCount == 0 {
@@ -43,7 +44,7 @@ func TestIntegralsAvoidRollupsOfFormat5UntilTheyAreRebuilt(t *testing.T) {
 	requireNoError(t, reopened.mergeAll())
 	reopened = openReplica(t, fileSystem.Crash(nil), store.options)
 	store.expected.requireEqual(t, reopened.Store)
-	if countScannedRecords(t, reopened.Store, 0) == 0 || len(reopened.version.rollups.outdated) > 0 {
-		t.Fatalf("after the rebuild and a restart the days %v are outdated, expected none and records with integrals", reopened.version.rollups.outdated)
+	if countScannedRecords(t, reopened.Store, 0) == 0 || len(reopened.versions.Current().Rollups.Outdated) > 0 {
+		t.Fatalf("after the rebuild and a restart the days %v are outdated, expected none and records with integrals", reopened.versions.Current().Rollups.Outdated)
 	}
 }

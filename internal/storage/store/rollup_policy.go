@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 const (
@@ -32,29 +33,10 @@ func (s *Store) computeRollupJobBytes() int64 {
 	return 4 * s.shared.options.FullRollupBytes / int64(min(max(s.shared.options.ScaleDown, 1), maxScaleDown))
 }
 
-// canWriteRollups reports whether the segments and the final rollups are intact, and hold a prefix of the log.
-func (v *version) canWriteRollups() bool {
-	_, isMissing := v.findMissingFinal()
-	return !isMissing && !v.lacksTombstones && v.durable.Index >= v.purgedIndex && !slices.ContainsFunc(v.segments, (*storedSegment).Damaged)
-}
-
-// listPendingSegments returns the segments that the derived rollups may not reflect.
-func (v *version) listPendingSegments() []*storedSegment {
-	return v.segments[v.findRankAfter(v.rollups.index):]
-}
-
-// findFinalizableFloor returns the readings floor that the derived rollups have passed. No later write can precede it.
-func (v *version) findFinalizableFloor() int64 {
-	if rank := v.findRankAfter(v.rollups.index); rank > 0 {
-		return v.segments[rank-1].Floors.Readings
-	}
-	return math.MinInt64
-}
-
 // chooseUpdate returns the segments that the next update covers, and the Unix time at which it is due.
-func (s *Store) chooseUpdate(current *version) (inputs []*storedSegment, dueSeconds int64) {
-	pending := current.listPendingSegments()
-	if len(pending) == 0 || !current.canWriteRollups() {
+func (s *Store) chooseUpdate(current *manifest.Version) (inputs []*manifest.Segment, dueSeconds int64) {
+	pending := current.ListPendingSegments()
+	if len(pending) == 0 || !current.CanWriteRollups() {
 		return nil, neverDue
 	}
 	var greatest int64
@@ -77,17 +59,17 @@ func (s *Store) chooseUpdate(current *version) (inputs []*storedSegment, dueSeco
 	switch {
 	case readingCount > int64(updateRowsFactor*s.shared.options.MinRollupRows)*int64(s.Catalog().SeriesCount()):
 		return settled, math.MinInt64
-	case current.findFinalizableFloor() < current.floors.Readings || slices.ContainsFunc(current.tombstones, current.rollups.isCutBy):
+	case current.FindFinalizableFloor() < current.Floors.Readings || slices.ContainsFunc(current.Tombstones, current.Rollups.IsCutBy):
 		return pending, math.MinInt64
 	case bulk.Min <= bulk.Max && uint64(bulk.Max-bulk.Min) >= uint64(segment.Day):
-		return pending, pending[0].flushSeconds + backfillUpdateDelay
+		return pending, pending[0].FlushSeconds + backfillUpdateDelay
 	default:
-		return pending, pending[0].flushSeconds + liveUpdateDelay
+		return pending, pending[0].FlushSeconds + liveUpdateDelay
 	}
 }
 
 // makeUpdateTask returns the task that covers the leading inputs, as many as one job admits.
-func (s *Store) makeUpdateTask(inputs []*storedSegment) rollupTask {
+func (s *Store) makeUpdateTask(inputs []*manifest.Segment) rollupTask {
 	count := 1
 	totalBytes := inputs[0].Size
 	for count < len(inputs) && totalBytes+inputs[count].Size <= s.computeRollupJobBytes() {
@@ -98,102 +80,92 @@ func (s *Store) makeUpdateTask(inputs []*storedSegment) rollupTask {
 }
 
 // planBeforeMerge returns the task that precedes the merge of the given segments, or nil. inputs may be empty.
-func (s *Store) planBeforeMerge(current *version, inputs []*storedSegment, isIdle bool) rollupTask {
-	rollups := current.rollups
-	if rollups.hasDamagedDerived() {
+func (s *Store) planBeforeMerge(current *manifest.Version, inputs []*manifest.Segment, isIdle bool) rollupTask {
+	rollups := current.Rollups
+	if rollups.HasDamagedDerived() {
 		return func(j *rollupJob) error {
-			return j.store.commitRollups(func(next *rollupSet, _ *version) { next.dropDamaged() })
+			return j.store.versions.CommitRollups(func(next *manifest.RollupSet, _ *manifest.Version) { next.DropDamaged() })
 		}
 	}
-	if !current.canWriteRollups() {
+	if !current.CanWriteRollups() {
 		return nil
 	}
-	if rollups.directions != current.directions {
-		return func(j *rollupJob) error { return j.store.commitRollups(declareDirections) }
+	if rollups.Directions != current.Directions {
+		return func(j *rollupJob) error { return j.store.versions.CommitRollups(declareDirections) }
 	}
-	for _, files := range append(rollups.derived[:segment.LevelCount:segment.LevelCount], rollups.finals) {
+	for _, files := range append(rollups.Derived[:segment.LevelCount:segment.LevelCount], rollups.Finals) {
 		if chosen := s.chooseRollupMerge(files, isIdle); chosen != nil {
 			return func(j *rollupJob) error { return j.rewriteRollups(chosen) }
 		}
 	}
 	// A merge across the rollups' index would make all buckets of its older inputs stale again.
-	if len(inputs) > 1 && inputs[0].Last.Index <= rollups.index && rollups.index < inputs[len(inputs)-1].Last.Index {
-		return s.makeUpdateTask(inputs[slices.Index(inputs, current.listPendingSegments()[0]):])
+	if len(inputs) > 1 && inputs[0].Last.Index <= rollups.Index && rollups.Index < inputs[len(inputs)-1].Last.Index {
+		return s.makeUpdateTask(inputs[slices.Index(inputs, current.ListPendingSegments()[0]):])
 	}
 	return nil
 }
 
 // declareDirections makes new records follow the declaration of the segments, and schedules the others for a rebuild.
-func declareDirections(next *rollupSet, current *version) {
-	next.directions = current.directions
-	for _, stored := range next.derived[segment.LevelDay] {
-		next.undeclared = next.undeclared.Add(stored.info.Times.Bounds())
+func declareDirections(next *manifest.RollupSet, current *manifest.Version) {
+	next.Directions = current.Directions
+	for _, stored := range next.Derived[segment.LevelDay] {
+		next.Undeclared = next.Undeclared.Add(stored.Info.Times.Bounds())
 	}
 }
 
 // planAfterMerges returns the task that is due when it is not the turn of a merge of segments, or nil. It takes an update that is
 // due by nowSeconds.
-func (s *Store) planAfterMerges(current *version, nowSeconds int64) rollupTask {
-	if !current.canWriteRollups() {
+func (s *Store) planAfterMerges(current *manifest.Version, nowSeconds int64) rollupTask {
+	if !current.CanWriteRollups() {
 		return nil
 	}
 	if inputs, dueSeconds := s.chooseUpdate(current); inputs != nil && dueSeconds <= nowSeconds {
 		return s.makeUpdateTask(inputs)
 	}
-	rollups := current.rollups
-	if floor := current.findFinalizableFloor(); floor > current.finalFloor {
-		days := row.TimeRange{Min: current.finalFloor, Max: floor - 1}
-		if replacedFloor := current.findReplacedFloor(); days.Min < replacedFloor {
+	rollups := current.Rollups
+	if floor := current.FindFinalizableFloor(); floor > current.FinalFloor {
+		days := row.TimeRange{Min: current.FinalFloor, Max: floor - 1}
+		if replacedFloor := findReplacedFloor(current); days.Min < replacedFloor {
 			days.Max = min(days.Max, replacedFloor-1)
 		}
 		return func(j *rollupJob) error { return j.writeFinalRollups(j.choosePiece(days)) }
 	}
-	if len(rollups.invalid) > 0 {
-		return func(j *rollupJob) error { return j.rebuildRollups(rollups.invalid[0], true) }
+	if len(rollups.Invalid) > 0 {
+		return func(j *rollupJob) error { return j.rebuildRollups(rollups.Invalid[0], true) }
 	}
-	if len(rollups.outdated) > 0 {
-		return func(j *rollupJob) error { return j.rebuildRollups(rollups.outdated[0], true) }
+	if len(rollups.Outdated) > 0 {
+		return func(j *rollupJob) error { return j.rebuildRollups(rollups.Outdated[0], true) }
 	}
-	if len(rollups.undeclared) > 0 {
-		return func(j *rollupJob) error { return j.rebuildRollups(rollups.undeclared[0], false) }
+	if len(rollups.Undeclared) > 0 {
+		return func(j *rollupJob) error { return j.rebuildRollups(rollups.Undeclared[0], false) }
 	}
 	return planRollupCleanup(current)
 }
 
 // planRollupCleanup returns the task that removes expired or deleted records, or nil.
-func planRollupCleanup(current *version) rollupTask {
+func planRollupCleanup(current *manifest.Version) rollupTask {
 	// One empty final file covers the expired days, so that a replica with an older floor can be served.
-	expiredEnd := min(current.floors.Rollups, current.finalFloor)
-	expired := slices.DeleteFunc(slices.Clone(current.rollups.finals), func(stored *storedRollup) bool { return stored.info.Days.Max >= expiredEnd })
-	if len(expired) > 1 || findFinalGap(current.rollups.finals, math.MinInt64, nil) < expiredEnd {
+	expiredEnd := min(current.Floors.Rollups, current.FinalFloor)
+	expired := slices.DeleteFunc(slices.Clone(current.Rollups.Finals), func(stored *manifest.Rollup) bool { return stored.Info.Days.Max >= expiredEnd })
+	if len(expired) > 1 || manifest.FindFinalGap(current.Rollups.Finals, math.MinInt64, nil) < expiredEnd {
 		return func(j *rollupJob) error { return j.writeFinalRollups(segment.Before(expiredEnd)) }
 	}
-	for _, stored := range current.rollups.listFiles() {
+	for _, stored := range current.Rollups.ListFiles() {
 		switch {
 		case stored.Damaged():
-		case len(stored.info.Times) > 0 && (stored.info.MedianTime < current.findRollupFloor(stored.info.Level) ||
-			stored.info.Times.Bounds().Max < current.findRollupFloor(stored.info.Level)):
-			return func(j *rollupJob) error { return j.rewriteRollups([]*storedRollup{stored}) }
-		case len(findPendingRollupTombstones(current, stored)) > 0:
+		case len(stored.Info.Times) > 0 && (stored.Info.MedianTime < current.FindRollupFloor(stored.Info.Level) ||
+			stored.Info.Times.Bounds().Max < current.FindRollupFloor(stored.Info.Level)):
+			return func(j *rollupJob) error { return j.rewriteRollups([]*manifest.Rollup{stored}) }
+		case len(current.FindPendingRollupTombstones(stored)) > 0:
 			return func(j *rollupJob) error { return j.cleanRollups(stored) }
 		}
 	}
 	return nil
 }
 
-// findPendingRollupTombstones returns the durable tombstones that may hide records of the file.
-func findPendingRollupTombstones(current *version, stored *storedRollup) (pending []*segment.Tombstone) {
-	for _, tombstone := range selectLaterTombstones(current.tombstones, stored.cleanedIndex.Load()) {
-		if stored.info.Times.Overlaps(tombstone.Times) {
-			pending = append(pending, tombstone)
-		}
-	}
-	return pending
-}
-
 // chooseRollupMerge returns neighbors among files that are worth merging, or nil: the most at the end of a run of
 // files that are not full, of which the oldest does not outweigh the others. A run that a full file follows merges whole.
-func (s *Store) chooseRollupMerge(files []*storedRollup, isIdle bool) (inputs []*storedRollup) {
+func (s *Store) chooseRollupMerge(files []*manifest.Rollup, isIdle bool) (inputs []*manifest.Rollup) {
 	fullBytes := s.shared.options.FullRollupBytes
 	minCount := rollupFanIn
 	minGrowth := 2.0

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -43,8 +44,8 @@ func TestRollupTermZeroCreatesNoFile(t *testing.T) {
 	if err := s.SetRollupTerm(0); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := vfs.ReadFile(disk, s.locateRollupTerm()); !errors.Is(err, fs.ErrNotExist) {
-		t.Fatalf("reading %s returned %v, expected %v", rollupTermName, err, fs.ErrNotExist)
+	if _, err := vfs.ReadFile(disk, s.directory.LocateRollupTerm()); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("reading %s returned %v, expected %v", manifest.RollupTermName, err, fs.ErrNotExist)
 	}
 }
 
@@ -54,7 +55,7 @@ func TestDamagedRollupTermIsUnknown(t *testing.T) {
 	if err := s.SetRollupTerm(1 << 40); err != nil {
 		t.Fatal(err)
 	}
-	intact, err := vfs.ReadFile(disk, s.locateRollupTerm())
+	intact, err := vfs.ReadFile(disk, s.directory.LocateRollupTerm())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,7 +63,7 @@ func TestDamagedRollupTermIsUnknown(t *testing.T) {
 		flipped := slices.Clone(intact)
 		flipped[offset] ^= 1
 		for _, damaged := range [][]byte{flipped, intact[:offset]} {
-			if err := vfs.WriteFileAtomically(disk, s.locateRollupTerm(), damaged); err != nil {
+			if err := vfs.WriteFileAtomically(disk, s.directory.LocateRollupTerm(), damaged); err != nil {
 				t.Fatal(err)
 			}
 			openWithRollupTerm(t, disk, 0)

@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -45,7 +46,7 @@ func (s *scriptedStore) listReadFiles(times row.TimeRange, step int64) (segmentC
 	defer snapshot.Release()
 	requireNoError(s.t, s.expected.checkSummaries(snapshot.NewReader(), catalog.Selection{Fields: []row.FieldIndex{0}}, times, step))
 	for path := range paths {
-		if strings.HasSuffix(path, segmentSuffix) {
+		if strings.HasSuffix(path, manifest.SegmentSuffix) {
 			segmentCount++
 		}
 	}
@@ -73,7 +74,7 @@ func TestLateReadingCostsOneBucket(t *testing.T) {
 	}
 	before := store.shared.Counters().RollupBytes
 	snapshot := store.pinDurable()
-	requireNoError(t, store.runRollupJob(t.Context(), snapshot, store.makeUpdateTask(snapshot.version.listPendingSegments())))
+	requireNoError(t, store.runRollupJob(t.Context(), snapshot, store.makeUpdateTask(snapshot.version.ListPendingSegments())))
 	snapshot.Release()
 	if written := store.shared.Counters().RollupBytes - before; written > 4000 {
 		t.Errorf("the update wrote %d of %d bytes of rollups, expected at most 4000", written, store.Stats().RollupBytes)
@@ -136,7 +137,7 @@ func TestDamagedFinalRollupsGiveNoAnswerUntilRepaired(t *testing.T) {
 	store, peer := newDailyStore(t, 3), newDailyStore(t, 3)
 	store.expireReadings(2)
 	peer.expireReadings(2)
-	final := store.version.rollups.finals[0]
+	final := store.versions.Current().Rollups.Finals[0]
 	requireNoError(t, store.fileSystem.FlipBits(final.Path(), 100, 1))
 	snapshot := store.Snapshot()
 	defer snapshot.Release()
@@ -191,7 +192,7 @@ func TestReceivedRollupsAreNotReadBeforeTheirIndex(t *testing.T) {
 func TestRollupsOfLostSegmentsAreDropped(t *testing.T) {
 	t.Parallel()
 	store := newDailyStore(t, 3)
-	requireNoError(t, store.fileSystem.DeleteFile(store.version.segments[2].Path()))
+	requireNoError(t, store.fileSystem.DeleteFile(store.versions.Current().Segments[2].Path()))
 	reopened, report, err := Open(store.fileSystem, testDirectory, NewShared(store.options))
 	if err != nil || !report.Damaged {
 		t.Fatalf("Open returned %+v and %v, expected damage", report, err)
@@ -232,8 +233,8 @@ func TestRebuildDoesNotOmitFinalRollupsThatBecomeDamaged(t *testing.T) {
 		requireNoError(t, receiver.installFrom(sender.Store, receiver.applied+1))
 	}
 	snapshot := receiver.pinDurable()
-	_ = snapshot.version.rollups.finals[0].ReportCorruption(errors.New("checksum mismatch"))
-	err := receiver.runRollupJob(t.Context(), snapshot, func(j *rollupJob) error { return j.rebuildRollups(snapshot.version.rollups.invalid[0], true) })
+	_ = snapshot.version.Rollups.Finals[0].ReportCorruption(errors.New("checksum mismatch"))
+	err := receiver.runRollupJob(t.Context(), snapshot, func(j *rollupJob) error { return j.rebuildRollups(snapshot.version.Rollups.Invalid[0], true) })
 	snapshot.Release()
 	requireNoError(t, errors.Join(receiver.installRollupsFrom(sender.Store, 0), receiver.mergeAll()))
 	sender.expected.requireEqual(t, receiver.Store)

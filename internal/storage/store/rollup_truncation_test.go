@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -42,7 +43,7 @@ func TestTruncatedRollupsMatchTheKeptLog(t *testing.T) {
 	for _, isPurged := range []bool{true, false} {
 		survivor := newSurvivor(t, isPurged)
 		requireNoError(t, survivor.TruncateRollups(t.Context(), makePosition(1)))
-		if copies, err := survivor.fileSystem.List(filepath.Join(testDirectory, quarantineName, "after-1")); len(copies) != 1 {
+		if copies, err := survivor.fileSystem.List(filepath.Join(testDirectory, manifest.QuarantineName, "after-1")); len(copies) != 1 {
 			t.Fatalf("the quarantine holds %v (error: %v), expected one file", copies, err)
 		}
 		if actual := survivor.ReadingsFloor(); actual != survivor.expected.floors.Readings {
@@ -94,7 +95,7 @@ func TestCrashWhileTruncatingRollups(t *testing.T) {
 func TestDroppedRollupsReachTheQuarantineAfterAnyCrash(t *testing.T) {
 	t.Parallel()
 	survivor, random := newSurvivor(t, true), rand.New(rand.NewPCG(1, 2))
-	expected, err := vfs.ReadFile(survivor.fileSystem, survivor.version.rollups.finals[0].Path())
+	expected, err := vfs.ReadFile(survivor.fileSystem, survivor.versions.Current().Rollups.Finals[0].Path())
 	requireNoError(t, err)
 	var crashed []*memfs.FS
 	survivor.fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
@@ -107,12 +108,12 @@ func TestDroppedRollupsReachTheQuarantineAfterAnyCrash(t *testing.T) {
 	for index, fileSystem := range append(crashed, survivor.fileSystem.Crash(random)) {
 		recovered := openReplica(t, fileSystem, survivor.options)
 		requireNoError(t, recovered.DropRollupsAfter(1))
-		files, _, err := recovered.listQuarantine()
+		files, _, err := recovered.directory.ListQuarantine()
 		if len(files) == 0 || recovered.HasRollupsAfter(1) || !recovered.NeedsRepair() {
 			t.Fatalf("after crash %d the quarantine holds %v (error: %v), expected a file that the store lacks", index, files, err)
 		}
-		if actual, err := vfs.ReadFile(fileSystem, files[0].path); !slices.Equal(actual, expected) {
-			t.Fatalf("after crash %d, %s differs from the dropped file (error: %v)", index, files[0].path, err)
+		if actual, err := vfs.ReadFile(fileSystem, files[0].Path); !slices.Equal(actual, expected) {
+			t.Fatalf("after crash %d, %s differs from the dropped file (error: %v)", index, files[0].Path, err)
 		}
 	}
 }
@@ -120,7 +121,7 @@ func TestDroppedRollupsReachTheQuarantineAfterAnyCrash(t *testing.T) {
 func TestTruncationOfDamagedRollupsMakesQueriesFail(t *testing.T) {
 	t.Parallel()
 	survivor := newSurvivor(t, true)
-	requireNoError(t, survivor.fileSystem.FlipBits(survivor.version.rollups.finals[0].Path(), 100, 1))
+	requireNoError(t, survivor.fileSystem.FlipBits(survivor.versions.Current().Rollups.Finals[0].Path(), 100, 1))
 	requireNoError(t, survivor.TruncateRollups(t.Context(), makePosition(1)))
 	snapshot := survivor.Snapshot()
 	defer snapshot.Release()
@@ -133,7 +134,7 @@ func TestFinalRollupsAheadOfTheIntactSegmentsSurviveInQuarantine(t *testing.T) {
 	t.Parallel()
 	store := newDailyStore(t, 3)
 	store.expireReadings(2)
-	segments, finals := store.version.segments, store.version.rollups.finals
+	segments, finals := store.versions.Current().Segments, store.versions.Current().Rollups.Finals
 	requireNoError(t, store.fileSystem.DeleteFile(segments[len(segments)-1].Path()))
 	for range 2 { // The second Open finds a rollup manifest that lists missing files.
 		reopened, report, err := Open(store.fileSystem, testDirectory, NewShared(store.options))
@@ -146,8 +147,8 @@ func TestFinalRollupsAheadOfTheIntactSegmentsSurviveInQuarantine(t *testing.T) {
 		if !errors.Is(err, ErrCorruption) {
 			t.Fatalf("a query returned %v, expected ErrCorruption", err)
 		}
-		names, err := store.fileSystem.List(filepath.Join(testDirectory, quarantineName, "1"))
-		if !slices.Contains(names, formatRollupName(finals[0].number)) {
+		names, err := store.fileSystem.List(filepath.Join(testDirectory, manifest.QuarantineName, "1"))
+		if !slices.Contains(names, manifest.FormatRollupName(finals[0].Number)) {
 			t.Fatalf("the quarantine holds %v (error: %v), expected %s", names, err, finals[0].Path())
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 const (
@@ -33,10 +34,10 @@ type rollupUpdater struct {
 }
 
 // updateRollups makes the derived rollups exact through the last of inputs, which are the next segments.
-func (j *rollupJob) updateRollups(inputs []*storedSegment) error {
+func (j *rollupJob) updateRollups(inputs []*manifest.Segment) error {
 	current := j.snapshot.version
-	firstRank := slices.Index(current.segments, inputs[0])
-	retained := segment.From(max(current.finalFloor, j.snapshot.floors.Rollups))
+	firstRank := slices.Index(current.Segments, inputs[0])
+	retained := segment.From(max(current.FinalFloor, j.snapshot.floors.Rollups))
 	u := &rollupUpdater{rollupJob: j}
 	j.reader.clearStaleBuckets()
 	err := j.visitSources(func(selection catalog.Selection) error {
@@ -45,12 +46,12 @@ func (j *rollupJob) updateRollups(inputs []*storedSegment) error {
 				return err
 			}
 		}
-		if err := u.findModifiedBuckets(selection, retained, current.rollups.index+1); err != nil {
+		if err := u.findModifiedBuckets(selection, retained, current.Rollups.Index+1); err != nil {
 			return err
 		}
 		u.addDeletionEdges()
 		u.modified = u.modified.Clip(retained)
-		for _, invalid := range current.rollups.invalid {
+		for _, invalid := range current.Rollups.Invalid {
 			u.modified = u.modified.Remove(invalid)
 		}
 		u.days = u.days[:0].AddWidened(u.modified, segment.Day)
@@ -65,18 +66,10 @@ func (j *rollupJob) updateRollups(inputs []*storedSegment) error {
 	if err != nil {
 		return err
 	}
-	return j.commit(func(next *rollupSet, _ *version, written []*storedRollup) {
-		next.appendDerived(written)
-		next.index = inputs[len(inputs)-1].Last.Index
+	return j.commit(func(next *manifest.RollupSet, _ *manifest.Version, written []*manifest.Rollup) {
+		next.AppendDerived(written)
+		next.Index = inputs[len(inputs)-1].Last.Index
 	})
-}
-
-func (r *rollupSet) appendDerived(written []*storedRollup) {
-	for level := range r.derived {
-		if written[level] != nil {
-			r.derived[level] = append(r.derived[level], written[level])
-		}
-	}
 }
 
 // findModifiedBuckets sets modified, rowCount and minDepth from the loaded fragments, and from the archives of the segments
@@ -89,7 +82,7 @@ func (u *rollupUpdater) findModifiedBuckets(selection catalog.Selection, times r
 		u.modified = addBuckets(u.modified, timestamps)
 		u.rowCount += len(timestamps)
 	})
-	if err != nil || !u.snapshot.version.hasArchives {
+	if err != nil || !u.snapshot.version.HasArchives {
 		return err
 	}
 	archives := u.reader.openArchiveReader()
@@ -126,7 +119,7 @@ func (r *Reader) visitTimestamps(times row.TimeRange, visit func(timestamps []in
 // addDeletionEdges marks as modified the buckets in which a new tombstone may cut a record. The records that it covers
 // need no update: reads apply it to older files.
 func (u *rollupUpdater) addDeletionEdges() {
-	for _, tombstone := range selectLaterTombstones(u.reader.tombstones, u.snapshot.version.rollups.index) {
+	for _, tombstone := range manifest.SelectLaterTombstones(u.reader.tombstones, u.snapshot.version.Rollups.Index) {
 		days := segment.Widen(tombstone.Times, segment.Day)
 		if days.Min != tombstone.Times.Min {
 			u.modified = u.modified.Add(segment.LocateBucket(tombstone.Times.Min, segment.TenMinutes))
@@ -187,7 +180,7 @@ func (u *rollupUpdater) updateSeries(field row.FieldIndex, newDepth uint8) error
 func (u *rollupUpdater) visitBatches(field row.FieldIndex, visit func(batch row.TimeRange) error) error {
 	for _, days := range u.days {
 		err := splitIntoSpans(days, segment.Day, batchDays, func(batch row.TimeRange) (err error) {
-			u.oldDays, err = u.reader.loadRecords(u.oldDays, u.snapshot.version.rollups.derived[segment.LevelDay], field, batch, rollup.AllFields)
+			u.oldDays, err = u.reader.loadRecords(u.oldDays, u.snapshot.version.Rollups.Derived[segment.LevelDay], field, batch, rollup.AllFields)
 			if err != nil {
 				return err
 			}
@@ -298,7 +291,7 @@ func (u *rollupUpdater) appendMarkers(level segment.Level, field row.FieldIndex,
 			return nil
 		})
 	}
-	u.old, err = u.reader.loadRecords(u.old, u.snapshot.version.rollups.derived[level], field, times, rollup.AllFields)
+	u.old, err = u.reader.loadRecords(u.old, u.snapshot.version.Rollups.Derived[level], field, times, rollup.AllFields)
 	for i := range u.old {
 		u.output = append(u.output, rollup.MakeMarker(u.old[i].FirstTimestamp, depth))
 	}
@@ -307,7 +300,7 @@ func (u *rollupUpdater) appendMarkers(level segment.Level, field row.FieldIndex,
 
 // rebuildRollups recomputes the leading days of times from the base: all series of invalid or outdated days, or else the directions.
 func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
-	finalFloor := j.snapshot.version.finalFloor
+	finalFloor := j.snapshot.version.FinalFloor
 	if times.Min < finalFloor {
 		times.Max = min(times.Max, finalFloor-1)
 	}
@@ -328,21 +321,21 @@ func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
 		return err
 	}
 	// findRebuiltDays has skipped the final files in which another reader found damage during the job.
-	if timestamp, isMissing := j.snapshot.version.findMissingFinal(); isMissing {
-		return j.store.reportMissingRollups(timestamp)
+	if timestamp, isMissing := j.snapshot.version.FindMissingFinal(); isMissing {
+		return j.store.directory.ReportMissingRollups(timestamp)
 	}
-	return j.commit(func(next *rollupSet, current *version, written []*storedRollup) {
-		next.appendDerived(written)
-		next.undeclared = next.undeclared.Remove(piece)
+	return j.commit(func(next *manifest.RollupSet, current *manifest.Version, written []*manifest.Rollup) {
+		next.AppendDerived(written)
+		next.Undeclared = next.Undeclared.Remove(piece)
 		if isInvalid { // Final rollups that arrived meanwhile reflect entries that the snapshot lacks.
-			next.outdated = next.outdated.Remove(piece)
-			next.invalid = next.invalid.Remove(piece).Add(segment.Intersect(segment.From(finalFloor), segment.Before(current.finalFloor)))
+			next.Outdated = next.Outdated.Remove(piece)
+			next.Invalid = next.Invalid.Remove(piece).Add(segment.Intersect(segment.From(finalFloor), segment.Before(current.FinalFloor)))
 		}
 	})
 }
 
 func (u *rollupUpdater) rebuildSource(selection catalog.Selection, times row.TimeRange) error {
-	unfinished := segment.Intersect(times, segment.From(u.snapshot.version.finalFloor))
+	unfinished := segment.Intersect(times, segment.From(u.snapshot.version.FinalFloor))
 	if err := u.reader.addMissingFragments(unfinished); err != nil {
 		return err
 	}
@@ -369,14 +362,14 @@ func (u *rollupUpdater) rebuildSource(selection catalog.Selection, times row.Tim
 
 // findRebuiltDays sets u.days to the days within times on which field has data or derived records, and returns their depth.
 func (u *rollupUpdater) findRebuiltDays(field row.FieldIndex, times row.TimeRange, sourceDepth uint8) (depth uint8, err error) {
-	rollups := u.snapshot.version.rollups
+	rollups := u.snapshot.version.Rollups
 	u.days = u.days[:0].AddWidened(u.modified, segment.Day)
-	u.days, err = u.reader.addChunkTimes(u.days, rollups.derived[segment.LevelDay], field, times)
-	if err != nil || times.Min >= u.snapshot.version.finalFloor {
+	u.days, err = u.reader.addChunkTimes(u.days, rollups.Derived[segment.LevelDay], field, times)
+	if err != nil || times.Min >= u.snapshot.version.FinalFloor {
 		return sourceDepth, err
 	}
 	var finalBytes int64
-	for _, stored := range rollups.finals {
+	for _, stored := range rollups.Finals {
 		if stored.Damaged() {
 			continue
 		}
@@ -394,4 +387,20 @@ func (u *rollupUpdater) findRebuiltDays(field row.FieldIndex, times row.TimeRang
 		return uint8(segment.LevelHour), nil
 	}
 	return uint8(segment.LevelDay), nil
+}
+
+// splitIntoSpans calls visit for consecutive parts of times, which consists of whole buckets, that have at most
+// bucketCount buckets each.
+func splitIntoSpans(times row.TimeRange, width, bucketCount int64, visit func(span row.TimeRange) error) error {
+	for times.Min <= times.Max {
+		span := times
+		if uint64(times.Max-times.Min) >= uint64(width*bucketCount) {
+			span.Max = segment.LocateBucket(times.Min+width*(bucketCount-1), width).Max
+		}
+		if err := visit(span); err != nil {
+			return err
+		}
+		times = segment.Intersect(times, segment.After(span.Max))
+	}
+	return nil
 }

@@ -34,7 +34,7 @@ func (r *Reader) walkLevel(level segment.Level, depth uint8, times row.TimeRange
 	if level == levelBase {
 		return r.sendBase(times, scanner)
 	}
-	if finalFloor := r.snapshot.version.finalFloor; level == segment.LevelTenMinutes && times.Min < finalFloor {
+	if finalFloor := r.snapshot.version.FinalFloor; level == segment.LevelTenMinutes && times.Min < finalFloor {
 		if err := r.sendBase(segment.Intersect(times, segment.Before(finalFloor)), scanner); err != nil {
 			return err
 		}
@@ -66,9 +66,9 @@ func (w *levelWalker) walkSpan(span row.TimeRange) (err error) {
 		omitted |= rollup.AllFields &^ rollup.FieldIntegrals // Terminators are decoded with the integrals.
 	}
 	r := w.reader
-	w.records, err = r.loadRecords(w.records, r.snapshot.version.rollups.derived[w.level], w.scanner.field, span, omitted)
+	w.records, err = r.loadRecords(w.records, r.snapshot.version.Rollups.Derived[w.level], w.scanner.field, span, omitted)
 	if errors.Is(err, ErrCorruption) {
-		r.snapshot.store.hasDamagedRollups.Store(true)
+		r.snapshot.store.versions.HasDamagedRollups.Store(true)
 		return w.deferRange(span, levelBase, 0)
 	}
 	for records := w.records; len(records) > 0 && err == nil; {

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 // Scanner receives series, field by field and in ascending order, as the coarsest mix of rollup records and
@@ -33,8 +34,8 @@ type Scanner struct {
 // Scan passes the selection's data within times to scanner. Where only rollups are retained, the edges of times
 // must be multiples of 10 minutes and scanner must accept records of that width, or the error is an ErrSplitsRollup.
 func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner *Scanner) error {
-	if r.snapshot.version.lacksTombstones {
-		return errLacksTombstones
+	if r.snapshot.version.LacksTombstones {
+		return manifest.ErrLacksTombstones
 	}
 	floors := r.snapshot.floors
 	if scanner.VisitRecords == nil {
@@ -60,21 +61,21 @@ func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner 
 func (r *Reader) beginScan(selection catalog.Selection, times row.TimeRange, scanner *Scanner) (usesRollups bool, err error) {
 	current := r.snapshot.version
 	usesRollups = scanner.VisitRecords != nil && scanner.MaxWidth >= segment.TenMinutes && times.Min <= times.Max &&
-		uint64(times.Max-times.Min) >= uint64(segment.TenMinutes-1) && times.Min <= current.newestRollupTimestamp
+		uint64(times.Max-times.Min) >= uint64(segment.TenMinutes-1) && times.Min <= current.NewestRollupTimestamp
 	if !usesRollups {
-		return false, r.loadFragments(selection, segment.Intersect(times, segment.From(current.finalFloor)), 0)
+		return false, r.loadFragments(selection, segment.Intersect(times, segment.From(current.FinalFloor)), 0)
 	}
 	// Writes outside times do not matter, because only records within it are offered.
-	if err := r.loadFragments(selection, segment.Intersect(times, segment.From(current.finalFloor)), current.rollups.index+1); err != nil {
+	if err := r.loadFragments(selection, segment.Intersect(times, segment.From(current.FinalFloor)), current.Rollups.Index+1); err != nil {
 		return false, err
 	}
-	r.lazyRankCount = current.findRankAfter(current.rollups.index)
+	r.lazyRankCount = current.FindRankAfter(current.Rollups.Index)
 	return true, r.findStaleBuckets(times)
 }
 
 // sendThroughRollups sends the scanner's field within times, from the derived rollups on the days where they are valid.
 func (r *Reader) sendThroughRollups(times row.TimeRange, scanner *Scanner) error {
-	for _, invalid := range r.snapshot.version.rollups.listUnusableDays(scanner).SkipTo(times.Min) {
+	for _, invalid := range r.snapshot.version.Rollups.ListUnusableDays(scanner.needsIntegrals()).SkipTo(times.Min) {
 		if valid := segment.Intersect(times, segment.Before(invalid.Min)); valid.Min <= valid.Max {
 			if err := r.walkLevel(segment.LevelDay, 0, valid, scanner); err != nil {
 				return err
@@ -94,7 +95,7 @@ func (r *Reader) sendThroughRollups(times row.TimeRange, scanner *Scanner) error
 // sendBase sends the scanner's field within times without the derived rollups.
 func (r *Reader) sendBase(times row.TimeRange, scanner *Scanner) error {
 	readingsFloor := r.snapshot.floors.Readings
-	finalFloor := r.snapshot.version.finalFloor
+	finalFloor := r.snapshot.version.FinalFloor
 	if times.Min < readingsFloor {
 		if err := r.sendFinal(segment.Intersect(times, segment.Before(finalFloor)), scanner); err != nil {
 			return err
@@ -110,7 +111,7 @@ func (r *Reader) sendBase(times row.TimeRange, scanner *Scanner) error {
 
 // CheckAggregate returns an ErrSplitsRollup if an edge of times lies within a bucket of which only the rollup is retained.
 func (f Floors) CheckAggregate(times row.TimeRange) error {
-	if !isAligned(f.clipArchived(times), segment.TenMinutes) {
+	if !segment.IsAligned(f.clipArchived(times), segment.TenMinutes) {
 		return f.ReportSplitRollup()
 	}
 	return nil
@@ -118,7 +119,7 @@ func (f Floors) CheckAggregate(times row.TimeRange) error {
 
 // ReportSplitRollup returns the error for a query whose buckets split the rollups below the readings floor.
 func (f Floors) ReportSplitRollup() error {
-	return fmt.Errorf("%w before %s: start, end and step must be multiples of 10 minutes there", ErrSplitsRollup, formatTimestamp(f.Readings))
+	return fmt.Errorf("%w before %s: start, end and step must be multiples of 10 minutes there", ErrSplitsRollup, segment.FormatTimestamp(f.Readings))
 }
 
 func (s *Scanner) needsIntegrals() bool { return s.Omitted&rollup.FieldIntegrals == 0 }

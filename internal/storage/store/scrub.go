@@ -1,13 +1,12 @@
 package store
 
 import (
+	"context"
 	"errors"
-	"io/fs"
 	"sync"
-	"syscall"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 const (
@@ -40,28 +39,28 @@ func (s *Store) Scrub(maxBytes int64) error {
 		state.listingTime = now // Open has compared the names.
 	} else if now.Sub(state.listingTime).Abs() >= listingInterval {
 		state.listingTime = now
-		if _, err := snapshot.reportMissingFiles(); err != nil {
+		if _, err := s.versions.ReportMissingFiles(snapshot.version); err != nil {
 			return err
 		}
 	}
-	buffer := make([]byte, max(0, min(maxBytes, scrubReadBytes, snapshot.version.sizeBytes+snapshot.version.rollupBytes)))
+	buffer := make([]byte, max(0, min(maxBytes, scrubReadBytes, snapshot.version.SizeBytes+snapshot.version.RollupBytes)))
 	for maxBytes > 0 {
-		var next *storedFile
-		for _, stored := range snapshot.version.files {
-			if stored.number >= state.number && !stored.Damaged() && (next == nil || stored.number < next.number) {
+		var next *manifest.StoredFile
+		for _, stored := range snapshot.version.Files {
+			if stored.Number >= state.number && !stored.Damaged() && (next == nil || stored.Number < next.Number) {
 				next = stored
 			}
 		}
 		if next == nil {
 			state.number = 0
 			state.offset = 0
-			return s.repairManifest()
+			return s.versions.RepairManifests()
 		}
-		if next.number != state.number {
-			state.number = next.number
+		if next.Number != state.number {
+			state.number = next.Number
 			state.offset = 0
 		}
-		size, err := s.verifyRange(next, buffer, state.offset)
+		size, err := s.versions.VerifyRange(next, buffer, state.offset)
 		if err != nil {
 			return err
 		}
@@ -75,19 +74,19 @@ func (s *Store) Scrub(maxBytes int64) error {
 	return nil
 }
 
-func (s *Store) repairManifest() error {
-	s.manifest.mutex.Lock()
-	defer s.manifest.mutex.Unlock()
-	if err := s.repairRollupManifest(); err != nil || len(s.version.segments) == 0 {
-		return err
+// VerifyFiles reads every file at once, where Scrub takes many calls. As there, a file that fails is no error.
+func (s *Store) VerifyFiles(ctx context.Context) error {
+	snapshot := s.pinDurable()
+	defer snapshot.Release()
+	buffer := make([]byte, scrubReadBytes)
+	for _, stored := range snapshot.version.Files {
+		for offset := int64(0); offset < stored.Size && !stored.Damaged(); {
+			size, err := s.versions.VerifyRange(stored, buffer, offset)
+			if err = errors.Join(err, ctx.Err()); err != nil {
+				return err
+			}
+			offset += int64(size)
+		}
 	}
-	encoded, err := vfs.ReadFile(s.fileSystem, s.locateManifest())
-	if err == nil {
-		_, _, err = s.decodeManifest(encoded)
-	}
-	if errors.Is(err, ErrCorruption) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
-		s.manifest.baseName = ""
-		return s.writeManifest(s.version.segments)
-	}
-	return err
+	return nil
 }

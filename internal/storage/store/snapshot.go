@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
@@ -17,7 +18,7 @@ import (
 // equal series and timestamps the greater rank wins.
 type Snapshot struct {
 	store        *Store
-	version      *version
+	version      *manifest.Version
 	catalog      *catalog.Catalog
 	memtables    []memtable.View
 	tombstones   []*segment.Tombstone // The pending ones of all layers, in log order.
@@ -59,11 +60,11 @@ func (s *Store) Snapshot() *Snapshot {
 func (s *Store) pinDurable() *Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	snapshot := s.newSnapshot(s.version.floors)
+	snapshot := s.newSnapshot(s.versions.Current().Floors)
 	for _, table := range append(slices.Clip(s.frozen), s.active) {
 		for _, tombstone := range table.Tombstones {
 			// After a repair, the segments can end within a memtable, and define series that follow its earlier drops.
-			if tombstone.Index > s.version.durable.Index && len(tombstone.Dropped) > 0 {
+			if tombstone.Index > s.versions.Current().Durable.Index && len(tombstone.Dropped) > 0 {
 				snapshot.catalog = tombstone.PreviousCatalog
 				return snapshot
 			}
@@ -74,19 +75,18 @@ func (s *Store) pinDurable() *Snapshot {
 
 // newSnapshot requires Store.mutex.
 func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
-	s.version.references++
 	s.snapshotCount++
 	// A received segment can lack data below a floor that this replica has not applied yet.
 	return &Snapshot{
-		store: s, version: s.version, catalog: s.catalog.Load(), tombstones: s.version.tombstones, directions: s.directions,
-		floors: Floors(floors.Raise(s.version.purgedFloors)), loggedFloors: Floors(floors),
+		store: s, version: s.versions.PinCurrent(), catalog: s.catalog.Load(), tombstones: s.versions.Current().Tombstones, directions: s.directions,
+		floors: Floors(floors.Raise(s.versions.Current().PurgedFloors)), loggedFloors: Floors(floors),
 	}
 }
 
 func (s *Snapshot) addMemtable(table *memtable.Table) {
 	s.memtables = append(s.memtables, table.View())
 	for _, tombstone := range table.Tombstones {
-		if tombstone.Index > s.version.durable.Index {
+		if tombstone.Index > s.version.Durable.Index {
 			s.tombstones = append(slices.Clip(s.tombstones), tombstone.Tombstone)
 		}
 	}
@@ -104,7 +104,7 @@ func (s *Snapshot) locateSource(source row.SourceID) searchPosition {
 
 // findNewestTimestamp returns an upper bound on the timestamps of all readings.
 func (s *Snapshot) findNewestTimestamp() int64 {
-	newest := s.version.newestTimestamp
+	newest := s.version.NewestTimestamp
 	for i := range s.memtables {
 		newest = max(newest, s.memtables[i].Times.Max)
 	}
@@ -118,7 +118,7 @@ func (s *Snapshot) isRecent(times row.TimeRange) bool {
 			return true
 		}
 	}
-	segments := s.version.segments
+	segments := s.version.Segments
 	return len(segments) > 0 && segments[len(segments)-1].Times.Overlaps(times)
 }
 
@@ -132,20 +132,20 @@ func (s *Snapshot) Floors() Floors { return s.floors }
 func (s *Snapshot) LoggedFloors() Floors { return s.loggedFloors }
 
 // DurableIndex returns the index through which the snapshot's segments cover the log.
-func (s *Snapshot) DurableIndex() topology.LogIndex { return s.version.durable.Index }
+func (s *Snapshot) DurableIndex() topology.LogIndex { return s.version.Durable.Index }
 
 // MinReadableIndex returns the least log index at which the snapshot can be read. A received segment may
 // already lack what a later deletion or retention floor hides. Until the replica has reached that entry, its
 // state is that of no prefix of the log.
-func (s *Snapshot) MinReadableIndex() topology.LogIndex { return s.version.purgedIndex }
+func (s *Snapshot) MinReadableIndex() topology.LogIndex { return s.version.PurgedIndex }
 
 // PinSegments returns the snapshot's segments, by ascending first index. Installing them in that order gives
 // the state at the last one's last index. The caller must release each.
 func (s *Snapshot) PinSegments() []*PinnedSegment {
 	s.store.mutex.Lock()
 	defer s.store.mutex.Unlock()
-	pinned := make([]*PinnedSegment, len(s.version.segments))
-	for rank, stored := range sortByFirst(s.version.segments) {
+	pinned := make([]*PinnedSegment, len(s.version.Segments))
+	for rank, stored := range manifest.SortByFirst(s.version.Segments) {
 		pinned[rank] = s.store.pinSegment(stored)
 	}
 	return pinned
@@ -155,9 +155,9 @@ func (s *Snapshot) PinSegments() []*PinnedSegment {
 // segments. The caller must release each.
 func (s *Snapshot) PinRollups() ([]*PinnedSegment, error) {
 	// The list precedes the check, because a file can become damaged at any moment.
-	intact := slices.DeleteFunc(slices.Clone(s.version.rollups.finals), (*storedRollup).Damaged)
-	if timestamp, isMissing := s.version.findMissingFinal(); isMissing {
-		return nil, s.store.reportMissingRollups(timestamp)
+	intact := slices.DeleteFunc(slices.Clone(s.version.Rollups.Finals), (*manifest.Rollup).Damaged)
+	if timestamp, isMissing := s.version.FindMissingFinal(); isMissing {
+		return nil, s.store.directory.ReportMissingRollups(timestamp)
 	}
 	s.store.mutex.Lock()
 	defer s.store.mutex.Unlock()
@@ -193,7 +193,7 @@ func (s *Snapshot) Release() {
 	s.store.mutex.Lock()
 	defer s.store.mutex.Unlock()
 	s.store.snapshotCount--
-	s.store.releaseVersion(s.version)
+	s.store.versions.ReleaseVersion(s.version)
 }
 
 // HasSnapshots reports whether a snapshot has not been released yet. Close would make its reads fail.

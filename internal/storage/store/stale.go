@@ -33,7 +33,7 @@ func (r *Reader) readTimestamps(source *fragment, block segment.Extent) (_ []int
 func (r *Reader) findStaleBuckets(times row.TimeRange) error {
 	current := r.snapshot.version
 	days := segment.Widen(times, segment.Day)
-	stale := r.stale[segment.LevelTenMinutes][:0].AddWidened(current.pendingArchiveTimes, segment.Day)
+	stale := r.stale[segment.LevelTenMinutes][:0].AddWidened(current.PendingArchiveTimes, segment.Day)
 	for _, source := range r.fragments {
 		for i := 0; source.reader == nil && r.prepareBlock(source, i); i++ {
 			stale = addBuckets(stale, source.blocks[i].Timestamps)
@@ -53,7 +53,7 @@ func (r *Reader) findStaleBuckets(times row.TimeRange) error {
 		}
 	}
 	// Below finalFloor, the derived rollups are either complete or invalid.
-	stale = stale.Clip(segment.Intersect(days, segment.From(current.finalFloor)))
+	stale = stale.Clip(segment.Intersect(days, segment.From(current.FinalFloor)))
 	r.stale[segment.LevelTenMinutes] = stale
 	for level := range segment.LevelTenMinutes {
 		r.stale[level] = r.stale[level][:0].AddWidened(stale, level.Width())

@@ -7,7 +7,6 @@
 package store
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,8 +15,8 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
-	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // ErrCorruption is wrapped by every error that damaged or missing data causes.
@@ -31,44 +30,33 @@ type IndexRange struct{ First, Last topology.LogIndex }
 
 // Store is the state of one replica of a shard.
 type Store struct {
-	fileSystem vfs.FS
-	directory  string
+	directory  *manifest.Directory
+	versions   *manifest.VersionSet // Its Options.Mutex is Store.mutex.
+	quarantine quarantine
 	shared     *Shared
 	// catalog changes under catalogState.mutex. A change that drops series also holds Store.mutex.
 	catalog atomic.Pointer[catalog.Catalog]
 	batches *dedup.Index
 
-	// The locks are taken in the order of their declaration.
+	// The locks are taken in the order of their declaration. A commit of versions precedes catalogState.
 	mergeMutex   sync.Mutex
 	flushMutex   sync.Mutex // Held by Flush and Install, which consume frozen memtables.
 	scrub        scrubState
-	manifest     manifestState
 	catalogState catalogState
 
-	rollupTerm rollupTermState
-
-	// hasDamagedRollups requests a Merge, after a read has found a damaged derived rollup file.
-	hasDamagedRollups atomic.Bool
-	hasMergedLast     bool // The last job under mergeMutex did no work on the rollups.
-	reclaimCursor     int  // Under mergeMutex: the number of failures of reclaimSpace.
+	hasMergedLast bool // The last job under mergeMutex did no work on the rollups.
+	reclaimCursor int  // Under mergeMutex: the number of failures of reclaimSpace.
 
 	mutex          sync.Mutex
 	active         *memtable.Table
 	frozen         []*memtable.Table // Oldest first, and all newer than version.durable. Never modified in place.
-	version        *version
-	floors         segment.Floors   // In force at the last applied entry.
-	directions     Directions       // Likewise.
-	cache          *cacheGeneration // Nil until the next snapshot.
-	definitionStep *definitionStep  // The last one whose rows snapshots see.
-	seals          []sealRecord     // Oldest first. Never modified in place.
-	lastFileNumber uint64
-	files          map[uint64]*segment.File // By number: every file on disk, also those that only snapshots and pins use.
-	obsolete       []*storedFile            // Unreferenced, and still on disk.
+	floors         segment.Floors    // In force at the last applied entry.
+	directions     Directions        // Likewise.
+	cache          *cacheGeneration  // Nil until the next snapshot.
+	definitionStep *definitionStep   // The last one whose rows snapshots see.
+	seals          []sealRecord      // Oldest first. Never modified in place.
 	partial        partialDownload
 	snapshotCount  int // Of unreleased snapshots.
-
-	// lostSegments holds, by file name, the manifest's entries for the segments that Open could not use. It is immutable.
-	lostSegments map[string]segment.Result
 }
 
 // Seal freezes what was applied since the last seal as a pending segment that ends at last, even if it is
@@ -118,7 +106,7 @@ func (s *Store) FrozenCount() int {
 func (s *Store) Durable() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.version.durable
+	return s.versions.Current().Durable
 }
 
 // DamagedRanges returns the log ranges of the segments in which corruption was found and that intact ones
@@ -127,9 +115,9 @@ func (s *Store) DamagedRanges() []IndexRange {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var ranges []IndexRange
-	for _, stored := range s.version.segments {
+	for _, stored := range s.versions.Current().Segments {
 		if stored.Damaged() {
-			first := findUncoveredIndex(s.version.segments, stored)
+			first := manifest.FindUncoveredIndex(s.versions.Current().Segments, stored)
 			ranges = append(ranges, IndexRange{First: min(first, stored.Last.Index), Last: stored.Last.Index})
 		}
 	}
@@ -159,16 +147,16 @@ func (s *Store) Stats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return Stats{
-		SegmentCount:    len(s.version.segments),
+		SegmentCount:    len(s.versions.Current().Segments),
 		FrozenCount:     len(s.frozen),
 		WidestLabel:     s.catalog.Load().FindWidestLabel(),
 		SeriesCount:     s.catalog.Load().SeriesCount(),
-		SegmentBytes:    s.version.sizeBytes,
+		SegmentBytes:    s.versions.Current().SizeBytes,
 		MemtableBytes:   s.active.SizeBytes,
 		FrozenBytes:     s.sumFrozenBytes(),
-		StoredReadings:  s.version.readingCount,
-		RollupFileCount: len(s.version.files) - len(s.version.segments),
-		RollupBytes:     s.version.rollupBytes,
+		StoredReadings:  s.versions.Current().ReadingCount,
+		RollupFileCount: len(s.versions.Current().Files) - len(s.versions.Current().Segments),
+		RollupBytes:     s.versions.Current().RollupBytes,
 	}
 }
 
@@ -176,7 +164,7 @@ func (s *Store) Stats() Stats {
 func (s *Store) MeasureFiles() (totalBytes, largestBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.version.sizeBytes + s.version.rollupBytes, s.version.largestFileBytes
+	return s.versions.Current().SizeBytes + s.versions.Current().RollupBytes, s.versions.Current().LargestFileBytes
 }
 
 // Close releases the file descriptors. It flushes nothing. Background calls must have returned.
@@ -187,11 +175,13 @@ func (s *Store) Close() {
 	s.setDropIndex(0)
 	s.chargeCatalog()
 	s.catalogState.mutex.Unlock()
+	s.versions.Close()
+}
 
+// FindMissingRollups returns the first timestamp of which the final rollups are damaged or lost. Installing a
+// peer's file for it repairs that.
+func (s *Store) FindMissingRollups() (timestamp int64, isMissing bool) {
 	s.mutex.Lock()
-	files := slices.Collect(maps.Values(s.files))
-	s.mutex.Unlock()
-	for _, file := range files {
-		file.Retire()
-	}
+	defer s.mutex.Unlock()
+	return s.versions.Current().FindMissingFinal()
 }

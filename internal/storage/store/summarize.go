@@ -26,7 +26,7 @@ func (r *Reader) Summarize(selection catalog.Selection, times row.TimeRange, ste
 	}
 	floors := r.snapshot.floors
 	archived := floors.clipArchived(times)
-	if archived.Min <= archived.Max && (step%segment.TenMinutes != 0 || !isAligned(archived, segment.TenMinutes)) {
+	if archived.Min <= archived.Max && (step%segment.TenMinutes != 0 || !segment.IsAligned(archived, segment.TenMinutes)) {
 		return floors.ReportSplitRollup()
 	}
 	output := &r.summarizer

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
 // The first byte of a descriptor.
@@ -82,7 +83,7 @@ func DecodeDescriptor(encoded []byte) (Descriptor, error) {
 	descriptor.Last = parser.Position()
 	descriptor.FlushSeconds = parser.Varint()
 	for range parser.Bounded(1) {
-		file := FileInfo{Size: parser.Bounded(maxSegmentFileBytes)}
+		file := FileInfo{Size: parser.Bounded(manifest.MaxSegmentFileBytes)}
 		copy(file.Hash[:], parser.Fixed(len(file.Hash)))
 		descriptor.Files = append(descriptor.Files, file)
 	}
@@ -92,7 +93,7 @@ func DecodeDescriptor(encoded []byte) (Descriptor, error) {
 // PinnedSegment keeps a segment or a final rollup file readable while merges replace it.
 type PinnedSegment struct {
 	store      *Store
-	stored     *storedFile
+	stored     *manifest.StoredFile
 	descriptor Descriptor
 }
 
@@ -100,8 +101,8 @@ type PinnedSegment struct {
 func (s *Store) PinSegment(index topology.LogIndex) *PinnedSegment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for rank := len(s.version.segments) - 1; rank >= 0 && s.version.segments[rank].Last.Index >= index; rank-- {
-		if stored := s.version.segments[rank]; stored.First <= index && !stored.Damaged() {
+	for rank := len(s.versions.Current().Segments) - 1; rank >= 0 && s.versions.Current().Segments[rank].Last.Index >= index; rank-- {
+		if stored := s.versions.Current().Segments[rank]; stored.First <= index && !stored.Damaged() {
 			return s.pinSegment(stored)
 		}
 	}
@@ -112,25 +113,25 @@ func (s *Store) PinSegment(index topology.LogIndex) *PinnedSegment {
 func (s *Store) PinRollups(timestamp int64) *PinnedSegment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if stored := s.version.rollups.findFinal(timestamp); stored != nil {
+	if stored := s.versions.Current().Rollups.FindFinal(timestamp); stored != nil {
 		return s.pinRollup(stored)
 	}
 	return nil
 }
 
 // pinSegment requires Store.mutex.
-func (s *Store) pinSegment(stored *storedSegment) *PinnedSegment {
-	return s.pinFile(&stored.storedFile, Descriptor{First: stored.First, Last: stored.Last, FlushSeconds: stored.flushSeconds})
+func (s *Store) pinSegment(stored *manifest.Segment) *PinnedSegment {
+	return s.pinFile(&stored.StoredFile, Descriptor{First: stored.First, Last: stored.Last, FlushSeconds: stored.FlushSeconds})
 }
 
 // pinRollup requires Store.mutex.
-func (s *Store) pinRollup(stored *storedRollup) *PinnedSegment {
-	return s.pinFile(&stored.storedFile, Descriptor{Last: Position{Index: stored.info.Index}, Days: stored.info.Days})
+func (s *Store) pinRollup(stored *manifest.Rollup) *PinnedSegment {
+	return s.pinFile(&stored.StoredFile, Descriptor{Last: Position{Index: stored.Info.Index}, Days: stored.Info.Days})
 }
 
-func (s *Store) pinFile(stored *storedFile, descriptor Descriptor) *PinnedSegment {
-	stored.references++
-	descriptor.Files = []FileInfo{{Size: stored.Size, Hash: stored.hash}}
+func (s *Store) pinFile(stored *manifest.StoredFile, descriptor Descriptor) *PinnedSegment {
+	s.versions.PinFile(stored)
+	descriptor.Files = []FileInfo{{Size: stored.Size, Hash: stored.Hash}}
 	return &PinnedSegment{store: s, stored: stored, descriptor: descriptor}
 }
 
@@ -157,7 +158,7 @@ func (p *PinnedSegment) ReadFile(file int, offset int64, dst []byte) (int, error
 // Release unpins the segment. Further calls do nothing.
 func (p *PinnedSegment) Release() {
 	if p.store != nil {
-		p.store.unpinFile(p.stored)
+		p.store.versions.UnpinFile(p.stored)
 		p.store = nil
 	}
 }
