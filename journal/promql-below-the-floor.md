@@ -12,6 +12,10 @@ picks steps such as 1m and 15m. All three kinds of panel of the shipped dashboar
 The coordinator rounds, so the shards' protocol and caches are unchanged. Rounded windows have at most two lengths, and each length is one aligned read. A window that contains the floor keeps its exact end, and needs a read of its own.
 None of the options was measured for speed.
 
+The first version began such a window, and every window of a direction, with the first millisecond of its rollup, because the shards accepted no other range. Its test had no reading on an edge, where all 10-minute data lies.
+A comparison with a model on a real cluster found a minimum from outside the window, and directions that lagged by one reading, so that the dashboard fell back to `avg` after an outage.
+The shards now accept the edges `(start, end]` in both cases. A shard of 0.5.0 refuses them.
+
 ## Directions
 
 `avg_over_time` gave 180° for 359° and 1°. Sines and cosines of a subquery see only sampled readings, and no rollups. So `direction_over_time` calls the native aggregation.

@@ -50,10 +50,16 @@ func TestExpiredReadingsNeverGivePartialAnswer(t *testing.T) {
 
 // TestWindowsAreRoundedBelowTheFloor computes each expected value from the readings, with the documented edges.
 func TestWindowsAreRoundedBelowTheFloor(t *testing.T) {
-	const period, floor, rollupSeconds = 70, 86400, 600 // No reading is on the edge of a rollup.
+	t.Run("no reading on an edge", func(t *testing.T) { checkRoundedWindows(t, 1, 70) })
+	t.Run("some readings on edges", func(t *testing.T) { checkRoundedWindows(t, 0, 75) })
+	t.Run("all readings on edges", func(t *testing.T) { checkRoundedWindows(t, 0, 600) })
+}
+
+func checkRoundedWindows(t *testing.T, firstSecond, period int64) {
+	const floor, rollupSeconds = 86400, 600
 	computeValue := func(second int64) float64 { return float64((350 + second*second/period%23) % 360) }
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, ShardCount: 2})
-	for second := int64(1); second < 2*floor; second += period {
+	for second := firstSecond; second < 2*floor; second += period {
 		writeReading(cluster, labels.FromStrings("__name__", "wind_dir", "turbine", "t1"), second*1e9, row.FloatValue(computeValue(second)))
 	}
 	floors := store.Floors{Readings: floor * 1e9, Rollups: math.MinInt64}
@@ -81,8 +87,11 @@ func TestWindowsAreRoundedBelowTheFloor(t *testing.T) {
 		for _, test := range []struct{ start, step, count, length int64 }{
 			{floor - 7200, 60, 200, 60}, {floor - 7200, 900, 20, 900}, {floor - 7013, 900, 20, 3000}, {floor - 7013, 1200, 20, 1200},
 			{floor - 7200, 1200, 20, 3600}, {floor + 437, 0, 1, 50_000}, {floor - 437, 0, 1, 900}, {floor - 437, 0, 1, 20},
+			{floor + 300, 0, 1, 900}, {floor + 1200, 0, 1, 3600}, {floor - 600, 0, 1, 600}, {floor - 3600, 600, 12, 600},
+			{floor, 900, 3, 600},
 		} {
 			var expected []promql.FPoint
+			isRounded := false
 			for index := range test.count {
 				instant := test.start + index*test.step
 				start, end := instant-test.length, instant
@@ -95,9 +104,10 @@ func TestWindowsAreRoundedBelowTheFloor(t *testing.T) {
 						end += rollupSeconds
 					}
 				}
+				isRounded = isRounded || start != instant-test.length || end != instant
 				var values []float64
 				for second := start + 1; second <= end; second++ {
-					if second%period == 1 {
+					if second%period == firstSecond {
 						values = append(values, computeValue(second))
 					}
 				}
@@ -117,7 +127,7 @@ func TestWindowsAreRoundedBelowTheFloor(t *testing.T) {
 			if err != nil || len(matrix) > 1 || !slices.EqualFunc(actual, expected, func(a, b promql.FPoint) bool { return a.T == b.T && areClose(a.F, b.F, 1e-8) }) {
 				t.Errorf("%s %+v = %v (%v), expected %v", format, test, actual, err, expected)
 			}
-			if isAligned := (test.start%rollupSeconds | test.step%rollupSeconds | test.length%rollupSeconds) == 0; isAligned != (len(result.Warnings) == 0) {
+			if isRounded != (len(result.Warnings) > 0) {
 				t.Errorf("%s %+v has the warnings %v, expected one only if an edge is rounded", format, test, result.Warnings)
 			}
 		}

@@ -44,16 +44,15 @@ func (r *windowRead) addWindow(start, end, requestedEnd int64) {
 	r.requestedEnds = append(r.requestedEnds, requestedEnd)
 }
 
-// planRoundedReads returns the reads that replace found, or nil if it is to be read unchanged. The shards then answer exactly, or refuse.
-func planRoundedReads(found leaf, floors store.Floors) (reads []*windowRead, isRounded bool) {
-	windows := found.windows
+// planRoundedReads returns the reads that replace windows, or nil if they are to be read unchanged. The shards then answer exactly, or refuse.
+func planRoundedReads(windows aggregate.Windows, floors store.Floors) (reads []*windowRead, isRounded bool) {
 	floor := aggregate.TruncateTimestamp(floors.Readings)
 	firstStart := windows.FirstEnd - windows.Length
 	coversAllRollups := windows.Count == 1 && firstStart < aggregate.TruncateTimestamp(floors.Rollups) && windows.FirstEnd >= floor
 	if firstStart >= floor || floors.Rollups >= floors.Readings || coversAllRollups || !slices.Contains(roundableFunctions, windows.Function) {
 		return nil, false
 	}
-	if _, err := windows.ComputeRange(); err != nil {
+	if _, err := windows.ComputeRange(); err != nil || windows.IsAligned() {
 		return nil, false
 	}
 	addRead := func(step int64) *windowRead {
@@ -63,10 +62,6 @@ func planRoundedReads(found leaf, floors store.Floors) (reads []*windowRead, isR
 	roundedStep := int64(rollupMilliseconds)
 	if windows.Step%rollupMilliseconds == 0 {
 		roundedStep = windows.Step
-	}
-	var edgeShift int64
-	if found.isDirection { // The native aggregation needs the edges [start, end) of rollups.
-		edgeShift = -1
 	}
 	readsByLength := map[int64]*windowRead{}
 	var retainedRead *windowRead
@@ -81,10 +76,10 @@ func planRoundedReads(found leaf, floors store.Floors) (reads []*windowRead, isR
 				retainedRead = addRead(windows.Step)
 			}
 			retainedRead.addWindow(start, end, end)
-		case end > floor && (!isAligned || found.isDirection):
+		case end > floor && !isAligned:
 			crossingCount++
-			isRounded = isRounded || !isAligned
-			addRead(1).addWindow(roundedStart-1, end, end) // A single window may start with the first millisecond of a rollup.
+			isRounded = isRounded || roundedStart != start
+			addRead(1).addWindow(roundedStart, end, end)
 		default:
 			isRounded = isRounded || !isAligned
 			if roundedEnd < end && windows.Function != aggregate.WindowLast { // The last reading must not be from after the evaluation time.
@@ -97,14 +92,11 @@ func planRoundedReads(found leaf, floors store.Floors) (reads []*windowRead, isR
 			if readsByLength[length] == nil {
 				readsByLength[length] = addRead(roundedStep)
 			}
-			readsByLength[length].addWindow(roundedStart+edgeShift, roundedEnd+edgeShift, end)
+			readsByLength[length].addWindow(roundedStart, roundedEnd, end)
 		}
 		if crossingCount > maxCrossingWindows {
 			return nil, false
 		}
-	}
-	if !isRounded && !found.isDirection {
-		return nil, false
 	}
 	return append([]*windowRead{}, reads...), isRounded // Not nil, even if every window is empty.
 }
@@ -112,7 +104,7 @@ func planRoundedReads(found leaf, floors store.Floors) (reads []*windowRead, isR
 // loadWindows returns what load returns for the windows of found, with their edges rounded where only rollups are retained.
 func (r *rewriter) loadWindows(ctx context.Context, found leaf, load func(context.Context, aggregate.Windows) ([]promql.Series, error),
 ) ([]promql.Series, error) {
-	reads, isRounded := planRoundedReads(found, r.loader.floors)
+	reads, isRounded := planRoundedReads(found.windows, r.loader.floors)
 	if reads == nil {
 		return load(ctx, found.windows)
 	}

@@ -80,7 +80,8 @@ func (w *windower) addRecords(field row.FieldIndex, records []rollup.Record) (co
 // splitAtEdge adds a summary whose first reading is on an edge, if that is exact: it begins a bucket, but it ends a window.
 // Only the archives of earlier releases need this. Rollup files keep such a reading apart.
 func (w *windower) splitAtEdge(current *pane, summary *rollup.Summary) bool {
-	if !w.isAligned || summary.FirstTimestamp <= current.lastTimestamp-nanosecondsPerMillisecond {
+	isAligned := w.isAligned || summary.FirstTimestamp < w.snapshot.Floors().Readings // No other edge is accepted below the floor.
+	if !isAligned || summary.FirstTimestamp <= current.lastTimestamp-nanosecondsPerMillisecond {
 		return false
 	}
 	nextEnd, isGap := w.plan.windows.locatePane(current.end + 1)

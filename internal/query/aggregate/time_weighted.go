@@ -37,7 +37,9 @@ var refusalMessages = map[refusal]string{
 func (e *Evaluator) scanEach(selection catalog.Selection) error {
 	floors := e.snapshot.Floors()
 	times := e.plan.Range
-	if err := cmp.Or(floors.CheckAggregate(times), e.checkStepRetained()); err != nil {
+	if times.Min < floors.Readings && e.hasEdgesOfWindows() { // checkRecord refuses a record that such an edge would split.
+		times = segment.Widen(times, segment.TenMinutes)
+	} else if err := cmp.Or(floors.CheckAggregate(times), e.checkStepRetained()); err != nil {
 		return err
 	}
 	if e.plan.statistics&StatisticIntegral != 0 && times.Min <= times.Max {
@@ -53,6 +55,15 @@ func (e *Evaluator) scanEach(selection catalog.Selection) error {
 			e.catalog.FieldName(e.source, e.field), time.Unix(0, floors.Readings).UTC().Format(time.RFC3339), message)
 	}
 	return err
+}
+
+// hasEdgesOfWindows reports whether the buckets of a circular mean begin one millisecond after those of rollups, as the aligned
+// windows of PromQL do. Rollups keep that millisecond apart.
+func (e *Evaluator) hasEdgesOfWindows() bool {
+	bucketing, times := e.locator.Bucketing, e.plan.Range
+	return e.plan.statistics&StatisticIntegral == 0 && isWindowEdge(times.Min) &&
+		(times.Max >= e.snapshot.Floors().Readings || isWindowEdge(times.Max+1)) &&
+		(bucketing == Bucketing{} || bucketing.Step%segment.TenMinutes == 0 && isWindowEdge(bucketing.Offset))
 }
 
 // addMargins widens times to the readings whose intervals cross its edges. Those count in part, so adjoining ranges add up.

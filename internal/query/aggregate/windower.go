@@ -55,16 +55,15 @@ func newWindower(owner *Evaluator) *windower {
 	if !usesRollups {
 		return w
 	}
-	alignment := windows.computeAlignment()
 	longestPane := windows.Length
 	if windows.Count > 1 {
 		longestPane = min(longestPane, windows.Step)
 	}
-	w.isAligned = alignment%(segment.TenMinutes/nanosecondsPerMillisecond) == 0 &&
+	w.isAligned = windows.IsAligned() &&
 		owner.plan.Range.Min > math.MinInt64+segment.TenMinutes && owner.plan.Range.Max < math.MaxInt64-segment.TenMinutes
 	w.scanner.VisitRecords = w.addRecords
 	w.scanner.Omitted = omitted
-	w.scanner.MaxWidth = chooseRollupWidth(longestPane, alignment, nanosecondsPerMillisecond)
+	w.scanner.MaxWidth = chooseRollupWidth(longestPane, windows.computeAlignment(), nanosecondsPerMillisecond)
 	return w
 }
 
@@ -85,6 +84,9 @@ func (w *windower) readSource(selection catalog.Selection) (err error) {
 		// Windows are one millisecond later than buckets, so the last window takes a part of one more bucket.
 		times = row.TimeRange{Min: times.Min - nanosecondsPerMillisecond, Max: times.Max - nanosecondsPerMillisecond + segment.TenMinutes}
 		err = w.reader.Scan(selection, times, &w.scanner)
+	case windows.Count == 1 && times.Min < w.snapshot.Floors().Readings && isWindowEdge(times.Min):
+		times.Min -= nanosecondsPerMillisecond // A scan takes whole buckets there, and the panes leave out this millisecond.
+		err = w.reader.Scan(selection, times, &w.scanner)
 	case windows.Count == 1:
 		err = w.reader.Summarize(selection, times, 0, w.addWindow)
 	default:
@@ -94,6 +96,11 @@ func (w *windower) readSource(selection catalog.Selection) (err error) {
 		}
 	}
 	return err
+}
+
+// isWindowEdge reports whether an aligned window begins at timestamp: one millisecond after a bucket of the finest rollups.
+func isWindowEdge(timestamp int64) bool {
+	return floorModulo(timestamp, segment.TenMinutes) == nanosecondsPerMillisecond
 }
 
 // findNextWindow skips the gaps between windows, except the millisecond in which a rollup of the next one begins.

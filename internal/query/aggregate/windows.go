@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
 // WindowFunction reduces the readings of one series in one window.
@@ -91,6 +92,11 @@ func (w *Windows) locatePane(millisecond int64) (end int64, isGap bool) {
 		}
 	}
 	return end, false
+}
+
+// IsAligned reports whether all edges are multiples of the finest rollups' width.
+func (w *Windows) IsAligned() bool {
+	return w.computeAlignment()%(segment.TenMinutes/nanosecondsPerMillisecond) == 0
 }
 
 // computeAlignment returns the greatest common divisor of all edges, with either sign.
