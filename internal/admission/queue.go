@@ -59,6 +59,8 @@ type Queue struct {
 	coreCount int
 	// readSlotCount bounds the slots of all priorities but LiveWrite. It leaves a processor that polls the network.
 	readSlotCount int
+	// refusalPermits holds one element for each refusal of a write that may be answered at once.
+	refusalPermits chan struct{}
 
 	mutex   sync.Mutex
 	classes [priorityCount]class
@@ -93,6 +95,8 @@ func NewQueue(coreCount int) *Queue {
 	q := &Queue{
 		origin: time.Now(), coreCount: coreCount, readSlotCount: max(1, min(coreCount-coreCount/4, runtime.GOMAXPROCS(0)-1)),
 	}
+	q.refusalPermits = make(chan struct{}, refusalBurstPerCore*coreCount)
+	q.addRefusalPermits(cap(q.refusalPermits))
 	halfCount := max(1, coreCount/2)
 	slotCounts := [priorityCount]int{
 		LiveWrite: coreCount, Dashboard: q.readSlotCount, Scan: halfCount, Maintenance: halfCount, Backfill: halfCount, Evaluation: max(1, coreCount/4),
@@ -310,6 +314,9 @@ func (q *Queue) grantSlot(slot *Slot, now time.Duration) {
 	if !slot.account.hasStarted[slot.priority] {
 		slot.account.hasStarted[slot.priority] = true
 		c.recordRequest(slot.since, now)
+		if slot.priority == LiveWrite {
+			q.addRefusalPermits(refusalsPerWrite)
+		}
 		if c.isAdaptive && c.standingSince != 0 && now-c.standingSince > c.burstDelay {
 			c.shedUntil.Store(int64(now + SheddingDuration))
 		}

@@ -383,3 +383,33 @@ func TestBusyCoresKeepFewQueriesInFlightAfterASlowStart(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+func TestRefusalsOfWritesKeepPaceWithStartedWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(1)
+		var answeredCount atomic.Int64
+		var refusals sync.WaitGroup
+		start := time.Now()
+		for range 2 * refusalBurstPerCore {
+			refusals.Go(func() {
+				q.PaceWriteRefusal(start)
+				answeredCount.Add(1)
+			})
+		}
+		for writeCount := range 3 {
+			synctest.Wait()
+			if actual, expected := int(answeredCount.Load()), refusalBurstPerCore+writeCount*refusalsPerWrite; actual != expected {
+				t.Errorf("%d refusals were answered after %d writes, expected %d", actual, writeCount, expected)
+			}
+			var slot Slot
+			if err := q.Acquire(t.Context(), &slot, new(Account), LiveWrite, time.Time{}); err != nil {
+				t.Fatal(err)
+			}
+			slot.Release()
+		}
+		refusals.Wait()
+		if elapsed := time.Since(start); elapsed != maxRefusalDelay {
+			t.Errorf("the last refusal took %v, expected %v", elapsed, maxRefusalDelay)
+		}
+	})
+}

@@ -181,13 +181,41 @@ func (c *congestion) isPresent(now time.Duration) bool {
 	return c.share > 0.5 && now-c.lastWrite < maxRefusalDelay
 }
 
-// PaceWriteRefusal delays the refusal of a write that arrived at start, while most live writes are slow despite shedding.
+// Clients repeat a refused write within milliseconds, and each repetition costs the receipt of its body. So only
+// refusalsPerWrite refusals are answered for each write that starts, after a burst of refusalBurstPerCore.
+const (
+	refusalsPerWrite    = 3
+	refusalBurstPerCore = 256
+)
+
+// addRefusalPermits lets count more refusals be answered, oldest first.
+func (q *Queue) addRefusalPermits(count int) {
+	for range count {
+		select {
+		case q.refusalPermits <- struct{}{}:
+		default:
+			return
+		}
+	}
+}
+
+// PaceWriteRefusal delays the refusal of a write that arrived at start, until maxRefusalDelay at most.
+// It waits for a permit, or for the whole delay while most live writes are slow despite shedding.
 func (q *Queue) PaceWriteRefusal(start time.Time) (isCongested bool) {
 	q.mutex.Lock()
 	isCongested = q.congestion.isPresent(q.readClock())
 	q.mutex.Unlock()
 	if isCongested {
 		time.Sleep(maxRefusalDelay - time.Since(start))
+		return true
 	}
-	return isCongested
+	select {
+	case <-q.refusalPermits: // This case allocates no timer.
+	default:
+		select {
+		case <-q.refusalPermits:
+		case <-time.After(maxRefusalDelay - time.Since(start)):
+		}
+	}
+	return false
 }
