@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // modelBytesPerSecond is the capacity of a queueEngine: 200 requests of modelRequestBytes.
@@ -44,6 +45,9 @@ func (e *queueEngine) occupy(duration time.Duration) time.Time {
 }
 
 func (e *queueEngine) Write(parts []replica.Part, deadline time.Time, _ bool) {
+	if store.IsSourceLookup(parts[0].Command) { // It leaves the outcome Unknown, so the rows keep their names.
+		return
+	}
 	var healthyBytes, failedBytes int64
 	for index := range parts {
 		if part := &parts[index]; int64(part.Shard) < e.failedShards.Load() {

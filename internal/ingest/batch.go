@@ -44,6 +44,8 @@ type batch struct {
 
 	records     []rowRecord
 	namedHashes []sourceHash
+	// numberedRowCount is the number of the rows with namedHashes that a lookup has numbered.
+	numberedRowCount int
 	// directoryEpoch is that of every destination.
 	directoryEpoch      sharding.DirectoryEpoch
 	destinations        []destinationState
@@ -253,6 +255,7 @@ func (b *batch) resetRows() {
 	b.resetDestinations()
 	b.records = b.records[:0]
 	b.namedHashes = b.namedHashes[:0]
+	b.numberedRowCount = 0
 	b.rejections = rejections{}
 	b.readingCount = 0
 	b.fragmentCount = 0

@@ -20,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/tools/generator"
 )
 
@@ -31,6 +32,14 @@ type resolvingEngine struct {
 }
 
 func (e *resolvingEngine) Write(parts []replica.Part, _ time.Time, _ bool) {
+	if len(parts) > 0 && store.IsSourceLookup(parts[0].Command) {
+		for index := range parts {
+			part := &parts[index]
+			part.Outcome = replica.Described
+			part.Resolution = e.catalogs[part.Shard].DescribeSources(store.ListLookupKeys(part.Command)).Encode()
+		}
+		return
+	}
 	if e.observe != nil {
 		e.observe(parts)
 	}
@@ -256,5 +265,40 @@ func TestCachedRequestsDoNotAllocate(t *testing.T) {
 		if perRequest := testing.AllocsPerRun(10, writeBodies) / float64(len(bodies)); perRequest > 20 {
 			t.Errorf("%s: %.1f allocations per request", profile, perRequest)
 		}
+	}
+}
+
+// BenchmarkSecondNode times the requests of a node that starts without a cache while all series exist, and then the same requests again.
+func BenchmarkSecondNode(b *testing.B) {
+	for _, profile := range []string{"fleet", "tidy", "narrow"} {
+		b.Run(profile, func(b *testing.B) {
+			bodies, readingCounts := generateBodies(b, profile, 50_000_000)
+			first, engine := newResolvingWriter()
+			// Hashing spreads a farm over all shards, which the directory avoids.
+			first.config.ShardCount, first.config.Router = 1, nil
+			writeAll := func(writer *Writer, bodies [][]byte) time.Duration {
+				start := time.Now()
+				for _, body := range bodies {
+					requireWritten(b, writer, &Request{Body: bytes.NewReader(body), ContentLength: int64(len(body))})
+				}
+				return time.Since(start)
+			}
+			writeAll(NewWriter(first.config), bodies)
+			var readingCount, requestCount int
+			for ; readingCount < 4_000_000; requestCount++ {
+				readingCount += readingCounts[requestCount]
+			}
+			var uncached, cached time.Duration
+			engine.rowBytes = 0
+			for b.Loop() {
+				second := NewWriter(first.config)
+				uncached += writeAll(second, bodies[:requestCount])
+				cached += writeAll(second, bodies[:requestCount])
+			}
+			total := float64(b.N * readingCount)
+			b.ReportMetric(float64(uncached)/total, "uncached-ns/reading")
+			b.ReportMetric(float64(cached)/total, "cached-ns/reading")
+			b.ReportMetric(float64(engine.rowBytes)/2/total, "row-bytes/reading")
+		})
 	}
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -112,7 +113,8 @@ type sourceCache struct {
 	dictionaryByHash    map[xxh3.Uint128]*dictionary
 	dictionaryByNameSet map[uint64]*dictionary // The best known order of each set of names.
 	merger              layoutMerger
-	keys                [][]byte // The source keys of the entries, in their order, each after its length.
+	describedIndexes    []row.FieldIndex // The scratch memory of acquireDescribedLayout.
+	keys                [][]byte         // The source keys of the entries, in their order, each after its length.
 	limitBytes          int64
 	fullSince           time.Time
 	usedBytes           atomic.Int64
@@ -213,19 +215,16 @@ func (c *sourceCache) growTable(tableIndex uint64) {
 	c.usedBytes.Add(8 * int64(len(previous)))
 }
 
-// acquireLayout returns a reference to the layout of merged. The caller holds mutex.
-func (c *sourceCache) acquireLayout(merged *mergedFields) *layout {
-	hash := xxh3.Hash128(merged.identity)
+// acquireLayout returns a reference to the layout that gives the slots of names these indexes. The caller holds mutex.
+func (c *sourceCache) acquireLayout(names *dictionary, indexes []row.FieldIndex) *layout {
+	hash := xxh3.Hash128Seed(unsafe.Slice((*byte)(unsafe.Pointer(&indexes[0])), len(indexes)*int(unsafe.Sizeof(indexes[0]))), names.hash.Lo)
+	hash.Hi ^= names.hash.Hi
 	shared := c.layoutsByHash[hash]
 	if shared == nil {
+		names.references++
 		shared = &layout{
-			dictionary:  c.acquireDictionary(merged),
-			indexes:     append([]row.FieldIndex(nil), merged.indexes...),
-			sortedSlots: sortSlots(merged.indexes),
-			id:          c.layoutCount,
-			hash:        hash,
+			dictionary: names, nameList: names.nameList, indexes: slices.Clone(indexes), sortedSlots: sortSlots(indexes), id: c.layoutCount, hash: hash,
 		}
-		shared.nameList = shared.dictionary.nameList
 		c.layoutsByHash[hash] = shared
 		c.registerLayout(shared)
 	}
@@ -233,17 +232,18 @@ func (c *sourceCache) acquireLayout(merged *mergedFields) *layout {
 	return shared
 }
 
-func (c *sourceCache) acquireDictionary(merged *mergedFields) *dictionary {
-	hash := xxh3.Hash128(merged.identity[:merged.namesIdentityBytes])
-	shared := c.dictionaryByHash[hash]
-	if shared == nil {
-		shared = newDictionary(merged.text(), merged.ends)
-		shared.hash = hash
-		c.dictionaryByHash[hash] = shared
-		c.usedBytes.Add(shared.sizeBytes())
+// acquireMergedLayout returns a reference to the layout of c.merger. The caller holds mutex.
+func (c *sourceCache) acquireMergedLayout() *layout {
+	merged := c.merger.collectFields()
+	hash := xxh3.Hash128(merged.identity)
+	names := c.dictionaryByHash[hash]
+	if names == nil {
+		names = newDictionary(merged.text(), merged.ends)
+		names.hash = hash
+		c.dictionaryByHash[hash] = names
+		c.usedBytes.Add(names.sizeBytes())
 	}
-	shared.references++
-	return shared
+	return c.acquireLayout(names, merged.indexes)
 }
 
 func (c *sourceCache) registerLayout(created *layout) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // A source whose lines each have only some of its fields reveals their order in fragments, so its merged order is partly
@@ -20,10 +22,12 @@ type orderedNode struct{ node, position int }
 // hashNameSet identifies the merged names, whatever their order.
 func (m *layoutMerger) hashNameSet() (hash uint64) {
 	for _, node := range m.nodes[1:] {
-		hash += xxh3.HashSeed(m.names[node.nameStart:node.nameEnd], hashSeed)
+		hash += hashSetMember(m.names[node.nameStart:node.nameEnd])
 	}
 	return hash
 }
+
+func hashSetMember(escapedName []byte) uint64 { return xxh3.HashSeed(escapedName, hashSeed) }
 
 // adoptOrder gives the list the order of shared, corrected by the order of rows. It changes nothing unless shared has all of its names.
 func (m *layoutMerger) adoptOrder(shared *dictionary, rows []resolvedRow) {
@@ -68,8 +72,9 @@ func (m *layoutMerger) correctOrder(resolved *resolvedRow) {
 // acquireOrderedLayout returns a reference to the layout of c.merger, to which rows were added. The caller holds mutex.
 func (c *sourceCache) acquireOrderedLayout(rows []resolvedRow) *layout {
 	fieldCount := len(c.merger.nodes) - 1
-	if len(rows[0].indexes) == fieldCount || fieldCount <= maxUnorderedFields { // The order is known, or does not matter.
-		return c.acquireLayout(c.merger.collectFields())
+	// The order may be known, or not matter. A described source still shares it, for acquireDescribedLayout.
+	if rows[0].described == nil && (len(rows[0].indexes) == fieldCount || fieldCount <= maxUnorderedFields) {
+		return c.acquireMergedLayout()
 	}
 	nameSet := c.merger.hashNameSet()
 	shared := c.dictionaryByNameSet[nameSet]
@@ -78,13 +83,51 @@ func (c *sourceCache) acquireOrderedLayout(rows []resolvedRow) *layout {
 		c.merger.adoptOrder(shared, rows)
 		correctionCount = shared.correctionCount + 1
 	}
-	acquired := c.acquireLayout(c.merger.collectFields())
+	acquired := c.acquireMergedLayout()
 	if acquired.dictionary != shared {
 		acquired.dictionary.nameSet = nameSet
 		acquired.dictionary.correctionCount = correctionCount
 		c.dictionaryByNameSet[nameSet] = acquired.dictionary
 	}
 	return acquired
+}
+
+// acquireDescribedLayout returns a reference to the layout of a described source without merging its names. It returns nil
+// unless a shared dictionary has exactly those names, in an order that rows do not correct. The caller holds mutex.
+func (c *sourceCache) acquireDescribedLayout(rows []resolvedRow) *layout {
+	fields, table := rows[0].described, rows[0].describedNames
+	var nameSet uint64
+	for _, field := range fields {
+		nameSet += table.entries[field.NameOrdinal].setHash
+	}
+	shared := c.dictionaryByNameSet[nameSet]
+	if shared == nil || len(shared.slots) != len(fields) {
+		return nil
+	}
+	indexes := slices.Grow(c.describedIndexes[:0], len(fields))[:len(fields)]
+	c.describedIndexes = indexes
+	for _, field := range fields {
+		slot := table.findSlot(field.NameOrdinal, shared)
+		if slot < 0 {
+			return nil
+		}
+		indexes[slot] = field.Index
+	}
+	for index := 0; index < len(rows) && shared.correctionCount < maxOrderCorrections; index++ {
+		if !isSubsequence(rows[index].indexes, indexes) {
+			return nil
+		}
+	}
+	return c.acquireLayout(shared, indexes)
+}
+
+func isSubsequence(part, whole []row.FieldIndex) bool {
+	for _, field := range whole {
+		if len(part) > 0 && part[0] == field {
+			part = part[1:]
+		}
+	}
+	return len(part) == 0
 }
 
 // maxUnorderedFields is the most names that a parser searches about as fast in any order.

@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
-// resolvedRow is a committed named row and the IDs that its shard gave to its names.
+// resolvedRow is a named row and the committed IDs that its shard has given to its names.
 type resolvedRow struct {
 	hashIndex   int32
 	hash        sourceHash
@@ -20,6 +21,81 @@ type resolvedRow struct {
 	epoch       sharding.Epoch
 	key, names  []byte
 	indexes     []row.FieldIndex
+	// described lists all fields of the source if a lookup has returned them, and describedNames has their names.
+	described      []row.DescribedField
+	describedNames *nameTable
+}
+
+// learnResolutions caches the IDs that the committed named rows of parts received.
+func (b *batch) learnResolutions(parts []replica.Part) {
+	if len(b.namedHashes) == b.numberedRowCount {
+		return
+	}
+	b.beginLearning()
+	for index := range parts {
+		part := &parts[index]
+		if part.Outcome != replica.Committed || len(part.Resolution) == 0 {
+			continue
+		}
+		start := len(b.resolvedRows)
+		isConsistent := b.appendResolvedRows(part)
+		if isConsistent {
+			groupBySpelling(b.resolvedRows[start:], b.resolvedGroups)
+		}
+	}
+	b.finishLearning()
+}
+
+// beginLearning prepares for calls of addResolvedRow. resolvedRows does not grow, so the groups that refer to it stay valid.
+func (b *batch) beginLearning() {
+	count := len(b.namedHashes)
+	b.resolvedRows = slices.Grow(b.resolvedRows[:0], count)
+	b.resolvedGroups = slices.Grow(b.resolvedGroups[:0], count)[:count]
+	b.resolvedIndexes = slices.Grow(b.resolvedIndexes[:0], b.readingCount)
+}
+
+func (b *batch) addResolvedRow(record *rowRecord, state *destinationState, source row.SourceID, named row.Row, indexes []row.FieldIndex) *resolvedRow {
+	key, names := named.Names()
+	b.resolvedRows = append(b.resolvedRows, resolvedRow{
+		hashIndex: record.hashIndex, hash: b.namedHashes[record.hashIndex], source: source, destination: state.Destination, epoch: state.epoch,
+		key: key, names: names, indexes: indexes,
+	})
+	return &b.resolvedRows[len(b.resolvedRows)-1]
+}
+
+// finishLearning caches the IDs in resolvedGroups.
+func (b *batch) finishLearning() {
+	isExpired := b.cache.learnGroups(b.resolvedGroups, time.Now())
+	if isExpired {
+		b.replaceCache()
+	}
+	b.writer.chargeSourceCache()
+	clear(b.resolvedRows)
+	clear(b.resolvedGroups)
+}
+
+// appendResolvedRows pairs the named rows of part with its resolution, and reports whether they agree in shape.
+func (b *batch) appendResolvedRows(part *replica.Part) bool {
+	rows := part.Command[row.BatchHeaderBytes:]
+	resolution := part.Resolution
+	state := b.findState(part)
+	for next := state.firstRecord; len(rows) > 0; next = b.records[next].next {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if !current.Named() {
+			continue
+		}
+		record := &b.records[next]
+		start := len(b.resolvedIndexes)
+		source, indexes, rest, err := row.NextResolution(resolution, b.resolvedIndexes)
+		if err != nil || len(indexes)-start != int(record.readingCount) {
+			return false
+		}
+		b.addResolvedRow(record, state, source, current, indexes[start:])
+		b.resolvedIndexes = indexes
+		resolution = rest
+	}
+	return len(resolution) == 0
 }
 
 // mergeAmortization bounds the cost of rebuilding a layout to this many names per
@@ -82,19 +158,41 @@ func (c *sourceCache) learnGroups(groups [][]resolvedRow, now time.Time) (expire
 func (c *sourceCache) learnSource(rows []resolvedRow) bool {
 	first := &rows[0]
 	number := c.findNumber(first.hash)
-	c.merger.reset()
+	var known *layout
 	if cached := c.readSource(number); cached.layout != nil && cached.epoch == first.epoch {
 		if cached.id != first.source {
 			return false
 		}
+		known = cached.layout
+	}
+	var learned *layout
+	if known == nil && first.described != nil {
+		learned = c.acquireDescribedLayout(rows)
+	}
+	if learned == nil {
+		learned = c.mergeLayout(known, rows)
+	}
+	if learned != nil {
+		c.storeSource(number, first.hash, cachedSource{layout: learned, id: first.source, keyHash: row.HashName(first.key), destination: first.destination, epoch: first.epoch})
+		if number == 0 {
+			c.appendKey(first.key)
+		}
+	}
+	return true
+}
+
+// mergeLayout returns a reference to a layout with the fields of rows and of known, which may be nil. It returns nil to keep known.
+func (c *sourceCache) mergeLayout(known *layout, rows []resolvedRow) *layout {
+	c.merger.reset()
+	if known != nil {
 		valueCount := 0
 		for index := range rows {
 			valueCount += len(rows[index].indexes)
 		}
-		if rand.IntN(len(cached.layout.indexes)) >= valueCount*mergeAmortization {
-			return true
+		if rand.IntN(len(known.indexes)) >= valueCount*mergeAmortization {
+			return nil
 		}
-		c.merger.addLayout(cached.layout)
+		c.merger.addLayout(known)
 	}
 	knownCount := len(c.merger.nodes)
 	for index := range rows {
@@ -102,14 +200,11 @@ func (c *sourceCache) learnSource(rows []resolvedRow) bool {
 			c.merger.addRow(&rows[index])
 		}
 	}
-	if len(c.merger.nodes) > knownCount {
-		merged := c.acquireOrderedLayout(rows)
-		c.storeSource(number, first.hash, cachedSource{layout: merged, id: first.source, keyHash: row.HashName(first.key), destination: first.destination, epoch: first.epoch})
-		if number == 0 {
-			c.appendKey(first.key)
-		}
+	c.merger.addDescribedFields(&rows[0])
+	if len(c.merger.nodes) == knownCount {
+		return nil
 	}
-	return true
+	return c.acquireOrderedLayout(rows)
 }
 
 // layoutMerger keeps the fields of one source in a linked list, in line order.
@@ -132,11 +227,9 @@ type fieldNode struct {
 
 // mergedFields describes a layout.
 type mergedFields struct {
-	// identity holds the escaped names, then ends, then indexes.
-	identity           []byte
-	namesIdentityBytes int // The size of the names and ends.
-	ends               []uint32
-	indexes            []row.FieldIndex
+	identity []byte // The escaped names, then ends, then their count.
+	ends     []uint32
+	indexes  []row.FieldIndex
 }
 
 func (m *mergedFields) text() []byte { return m.identity[:m.ends[len(m.ends)-1]] }
@@ -196,6 +289,17 @@ func (m *layoutMerger) addRow(resolved *resolvedRow) {
 	}
 }
 
+// addDescribedFields appends the fields of the source that no row has had. Their order is unknown.
+func (m *layoutMerger) addDescribedFields(resolved *resolvedRow) {
+	for _, field := range resolved.described {
+		if m.findNode(field.Index) == 0 {
+			nameStart := len(m.names)
+			m.names = append(m.names, resolved.describedNames.entries[field.NameOrdinal].escaped...)
+			m.insertAfter(m.last, field.Index, nameStart)
+		}
+	}
+}
+
 // collectFields returns the list in a form that is valid until the next call.
 func (m *layoutMerger) collectFields() *mergedFields {
 	merged := &m.merged
@@ -210,11 +314,6 @@ func (m *layoutMerger) collectFields() *mergedFields {
 	}
 	for _, end := range merged.ends {
 		merged.identity = binary.LittleEndian.AppendUint32(merged.identity, end)
-	}
-	merged.identity = binary.LittleEndian.AppendUint32(merged.identity, uint32(len(merged.ends)))
-	merged.namesIdentityBytes = len(merged.identity)
-	for _, field := range merged.indexes {
-		merged.identity = binary.LittleEndian.AppendUint32(merged.identity, uint32(field))
 	}
 	merged.identity = binary.LittleEndian.AppendUint32(merged.identity, uint32(len(merged.ends)))
 	return merged

@@ -16,6 +16,7 @@ type metrics struct {
 	requests      *prometheus.CounterVec
 	rejectedLines [causeCount]prometheus.Counter
 	namedRows     prometheus.Counter
+	lookedUpRows  prometheus.Counter
 	backfill      prometheus.Counter
 	duration      prometheus.Histogram
 }
@@ -33,7 +34,10 @@ func newMetrics(writer *Writer) *metrics {
 			Name: "sensorlog_ingest_requests_total", Help: "Write requests that this node answered.",
 		}, []string{"protocol", "result"}),
 		namedRows: factory.NewCounter(prometheus.CounterOpts{
-			Name: "sensorlog_ingest_named_rows_total", Help: "Acknowledged lines whose source or field names were not cached.",
+			Name: "sensorlog_ingest_named_rows_total", Help: "Acknowledged lines that were logged with their source and field names.",
+		}),
+		lookedUpRows: factory.NewCounter(prometheus.CounterOpts{
+			Name: "sensorlog_ingest_looked_up_rows_total", Help: "Acknowledged lines whose IDs were not cached, and came from a lookup at their shard's leader.",
 		}),
 		backfill: factory.NewCounter(prometheus.CounterOpts{
 			Name: "sensorlog_ingest_backfill_readings_total", Help: "Acknowledged readings of requests that were classed as backfill.",
@@ -73,7 +77,8 @@ func newMetrics(writer *Writer) *metrics {
 func (m *metrics) countWritten(protocol Protocol, b *batch) {
 	m.readings[protocol].Add(float64(b.readingCount))
 	if len(b.namedHashes) > 0 {
-		m.namedRows.Add(float64(len(b.namedHashes)))
+		m.namedRows.Add(float64(len(b.namedHashes) - b.numberedRowCount))
+		m.lookedUpRows.Add(float64(b.numberedRowCount))
 	}
 	if b.isBackfill {
 		m.backfill.Add(float64(b.readingCount))

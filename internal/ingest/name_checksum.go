@@ -12,6 +12,12 @@ import (
 // sortSlots returns the slots of indexes, ascending by field index.
 func sortSlots(indexes []row.FieldIndex) []uint32 {
 	slots := make([]uint32, len(indexes))
+	if int(slices.Max(indexes)) == len(indexes)-1 { // No index is missing, so each is its own position.
+		for slot, field := range indexes {
+			slots[field] = uint32(slot)
+		}
+		return slots
+	}
 	for slot := range slots {
 		slots[slot] = uint32(slot)
 	}

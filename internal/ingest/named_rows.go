@@ -119,6 +119,7 @@ func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
 	part.Command = command
 	state.namedRowCount = state.rowCount
 	b.namedHashes = b.namedHashes[:0] // The new rows have no spelling to learn, and b.cache is being replaced.
+	b.numberedRowCount = 0
 	return true
 }
 

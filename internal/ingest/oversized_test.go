@@ -38,13 +38,15 @@ func TestOversizedPartIsWrittenInOrderedPieces(t *testing.T) {
 		apply()
 	}}
 	writer := newTestWriter(engine)
-	for range 2 { // With names, and then with the IDs that the pieces returned.
+	var namedRowCounts [2]int
+	for index := range namedRowCounts { // With names, and then with the IDs that the pieces returned.
 		engine.ClearReadings()
 		requireWritten(t, writer, newRequest(body))
 		requireReadings(t, engine, expected)
+		namedRowCounts[index] = engine.NamedRowCount()
 	}
-	if count := engine.NamedRowCount(); count != 2010 {
-		t.Errorf("%d rows were named, expected the 2010 of the first request", count)
+	if namedRowCounts[0] == 0 || namedRowCounts[1] != namedRowCounts[0] {
+		t.Errorf("%d rows were named after the first request and %d after the second, expected only the first to have any", namedRowCounts[0], namedRowCounts[1])
 	}
 	requireNoMemoryHeld(t, writer)
 }

@@ -59,6 +59,9 @@ func (t *outcomeTally) toError() error {
 // submitParts writes parts. It sends a part again only after an outcome which
 // guarantees that it was not appended, so each is applied at most once.
 func (b *batch) submitParts() error {
+	if err := b.lookUpUncachedSources(); err != nil {
+		return err
+	}
 	b.joinParts()
 	if err := b.admitParts(); err != nil {
 		return err
@@ -199,63 +202,4 @@ func (b *batch) removeRefusedRows(part *replica.Part, state *destinationState) {
 		}
 	}
 	part.Command = kept
-}
-
-// learnResolutions caches the IDs that the committed named rows of parts received.
-func (b *batch) learnResolutions(parts []replica.Part) {
-	if len(b.namedHashes) == 0 {
-		return
-	}
-	resolutionBytes := 0
-	for index := range parts {
-		resolutionBytes += len(parts[index].Resolution)
-	}
-	// No slice below grows, so the groups stay valid.
-	count := len(b.namedHashes)
-	b.resolvedRows = slices.Grow(b.resolvedRows[:0], count)
-	b.resolvedGroups = slices.Grow(b.resolvedGroups[:0], count)[:count]
-	b.resolvedIndexes = slices.Grow(b.resolvedIndexes[:0], resolutionBytes)
-	for index := range parts {
-		part := &parts[index]
-		if part.Outcome != replica.Committed || len(part.Resolution) == 0 {
-			continue
-		}
-		start := len(b.resolvedRows)
-		isConsistent := b.appendResolvedRows(part)
-		if isConsistent {
-			groupBySpelling(b.resolvedRows[start:], b.resolvedGroups)
-		}
-	}
-	isExpired := b.cache.learnGroups(b.resolvedGroups, time.Now())
-	if isExpired {
-		b.replaceCache()
-	}
-	b.writer.chargeSourceCache()
-	clear(b.resolvedRows)
-	clear(b.resolvedGroups)
-}
-
-// appendResolvedRows pairs the named rows of part with its resolution, and reports whether they agree in shape.
-func (b *batch) appendResolvedRows(part *replica.Part) bool {
-	rows := part.Command[row.BatchHeaderBytes:]
-	resolution := part.Resolution
-	state := b.findState(part)
-	for next := state.firstRecord; len(rows) > 0; next = b.records[next].next {
-		var current row.Row
-		current, rows = row.NextRow(rows)
-		if !current.Named() {
-			continue
-		}
-		record := &b.records[next]
-		start := len(b.resolvedIndexes)
-		source, indexes, rest, err := row.NextResolution(resolution, b.resolvedIndexes)
-		if err != nil || len(indexes)-start != int(record.readingCount) {
-			return false
-		}
-		key, names := current.Names()
-		b.resolvedRows = append(b.resolvedRows, resolvedRow{record.hashIndex, b.namedHashes[record.hashIndex], source, state.Destination, state.epoch, key, names, indexes[start:]})
-		b.resolvedIndexes = indexes
-		resolution = rest
-	}
-	return len(resolution) == 0
 }

@@ -14,7 +14,9 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // Reading identifies a reading. Series has the form field{name=value,name=value}.
@@ -27,7 +29,7 @@ type Reading struct {
 // while no Write is running.
 type Engine struct {
 	SeriesLimit int // Per shard; 0 for none.
-	// Intercept, if set, replaces the handling of a part. apply is the normal handling.
+	// Intercept, if set, replaces the handling of a part, other than a source lookup. apply is the normal handling.
 	Intercept func(part *replica.Part, backfill bool, apply func())
 
 	mutex         sync.Mutex
@@ -35,9 +37,12 @@ type Engine struct {
 	shards        map[topology.ShardID]*shard
 	readings      map[Reading]string
 	namedRowCount int
+	lookupCount   int
 }
 
 type shard struct {
+	// names answers source lookups. It assigns the same IDs as sources.
+	names       *catalog.Catalog
 	sourceIDs   map[string]row.SourceID
 	sources     []*source
 	seriesCount int
@@ -96,12 +101,34 @@ func (e *Engine) RollBackIDs() {
 func (e *Engine) Write(parts []replica.Part, _ time.Time, backfill bool) {
 	for index := range parts {
 		part := &parts[index]
-		if e.Intercept == nil {
+		switch {
+		case store.IsSourceLookup(part.Command):
+			e.describeSources(part)
+		case e.Intercept == nil:
 			e.applyPart(part)
-		} else {
+		default:
 			e.Intercept(part, backfill, func() { e.applyPart(part) })
 		}
 	}
+}
+
+// LookupCount returns the number of source lookups that have been answered.
+func (e *Engine) LookupCount() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.lookupCount
+}
+
+func (e *Engine) describeSources(part *replica.Part) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.lookupCount++
+	if epoch, _ := store.ParseEpoch(part.Command); epoch != e.epoch {
+		part.Outcome = replica.StaleEpoch
+		return
+	}
+	part.Outcome = replica.Described
+	part.Resolution = e.findShard(part.Shard).names.DescribeSources(store.ListLookupKeys(part.Command)).Encode()
 }
 
 func (e *Engine) applyPart(part *replica.Part) {
@@ -194,7 +221,7 @@ func (e *Engine) findShard(id topology.ShardID) *shard {
 		e.shards = map[topology.ShardID]*shard{}
 	}
 	if e.shards[id] == nil {
-		e.shards[id] = &shard{sourceIDs: map[string]row.SourceID{}, contentByID: map[uint64]uint64{}, omissionsByID: map[uint64]row.Fingerprints{}}
+		e.shards[id] = &shard{names: catalog.New(), sourceIDs: map[string]row.SourceID{}, contentByID: map[uint64]uint64{}, omissionsByID: map[uint64]row.Fingerprints{}}
 	}
 	return e.shards[id]
 }
@@ -273,6 +300,7 @@ func (e *Engine) applyRows(target *shard, rows []byte) (resolution []byte) {
 
 func (s *shard) defineNames(named row.Row) (id row.SourceID, fields []row.FieldIndex) {
 	key, names := named.Names()
+	s.names.DefineFields(nil, s.names.DefineSource(key), names)
 	id, found := s.sourceIDs[string(key)]
 	if !found {
 		id = row.SourceID(len(s.sources))

@@ -69,6 +69,7 @@ const (
 	Dropped     = frame.Dropped
 	Omitted     = frame.Omitted
 	Absent      = frame.Absent
+	Described   = frame.Described
 )
 
 // ReadResult is one shard's snapshot, which the caller releases, or an error.

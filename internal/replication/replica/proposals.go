@@ -126,6 +126,9 @@ func (h *proposalHandler) handleCommand(g *group, p *proposal) {
 		h.answer(g, p, StaleEpoch, frame.EncodeDirectoryEpoch(directoryEpoch))
 	case row.IsBatch(p.data[RequestIDBytes:]):
 		h.handleBatch(g, p)
+	case store.IsSourceLookup(p.data[RequestIDBytes:]):
+		// A deposed leader's IDs may be outdated, but the leader that appends rows checks them.
+		h.answer(g, p, Described, g.store.Catalog().DescribeSources(store.ListLookupKeys(p.data[RequestIDBytes:])).Encode())
 	case len(p.data) == RequestIDBytes:
 		h.answer(g, p, Invalid, []byte("the command is empty"))
 	case store.IsDeletion(p.data[RequestIDBytes:]):
@@ -143,6 +146,9 @@ func (h *proposalHandler) answerWaiter(g *group, w *waiter, outcome Outcome, det
 
 // answerResend looks for an earlier attempt in the log, and reports whether it has dealt with p.
 func (h *proposalHandler) answerResend(g *group, p *proposal) bool {
+	if store.IsSourceLookup(p.data[RequestIDBytes:]) { // It is never appended.
+		return false
+	}
 	index, isComplete := g.findRequest(p.RequestID, p.SearchAfter)
 	if index != 0 {
 		h.answerDuplicate(g, p, index)

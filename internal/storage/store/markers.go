@@ -23,8 +23,8 @@ const (
 )
 
 const (
-	commandMarkers           = 4
-	markersCommandHeaderSize = 6
+	commandMarkers         = 4
+	epochCommandHeaderSize = 6
 )
 
 // EncodeMarkers returns the command that adds markers. Like a batch, it is refused unless epoch is current.
@@ -37,13 +37,13 @@ func EncodeMarkers(epoch sharding.Epoch, markers ...[]byte) []byte {
 	return command
 }
 
-// ParseEpoch returns the epoch of a batch or of a result of EncodeMarkers. Other commands have none.
+// ParseEpoch returns the epoch of a batch, of a result of EncodeMarkers or of a source lookup. Other commands have none.
 func ParseEpoch(command []byte) (epoch sharding.Epoch, hasEpoch bool) {
 	if row.IsBatch(command) {
 		header, _, err := row.ParseBatch(command)
 		return header.Epoch, err == nil
 	}
-	if len(command) < markersCommandHeaderSize || command[0] != commandMarkers || command[1] != commandVersion {
+	if len(command) < epochCommandHeaderSize || command[0] != commandMarkers && command[0] != commandSourceLookup || command[1] != commandVersion {
 		return 0, false
 	}
 	return binary.LittleEndian.Uint32(command[2:]), true
@@ -54,7 +54,7 @@ func (s *Store) applyMarkers(command []byte) {
 	if !hasEpoch {
 		return
 	}
-	arguments := segment.NewParser(command[markersCommandHeaderSize:])
+	arguments := segment.NewParser(command[epochCommandHeaderSize:])
 	markers := make([][]byte, arguments.Count())
 	for index := range markers {
 		markers[index] = arguments.Bytes()

@@ -34,6 +34,8 @@ const (
 	Repeated
 	// Absent answers a command with row.BatchHeader.IsLookup whose batch key has no record.
 	Absent
+	// Described answers a source lookup, which is never appended. Its Detail holds row.Descriptions.
+	Described
 )
 
 // swapWireValue converts in both directions. Committed is zero on the wire, but the zero Outcome must promise nothing.

@@ -166,6 +166,11 @@ func (r *Router) HandleResult(from topology.NodeID, shard topology.ShardID, resu
 		r.finish(p, frame.Committed, "")
 		return
 	}
+	if result.Outcome == frame.Described {
+		part.Resolution = slices.Clone(result.Detail)
+		r.finish(p, frame.Described, "")
+		return
+	}
 	if result.Attempt != p.attempt {
 		return
 	}
@@ -224,7 +229,7 @@ func (r *Router) refuse(p *proposal, outcome frame.Outcome, reason string) {
 }
 
 func (r *Router) finish(p *proposal, outcome frame.Outcome, reason string) {
-	if outcome != frame.Unknown && outcome != frame.Rejected {
+	if outcome != frame.Unknown && outcome != frame.Rejected && outcome != frame.Described { // A leader without a majority still describes.
 		p.route.answerTick = r.now
 		p.route.isStalled = false
 	}

@@ -23,7 +23,7 @@ type Part struct {
 
 	Outcome frame.Outcome
 	Reason  string
-	// Resolution holds the IDs of Command's named rows. It is empty for a recognized retry.
+	// Resolution holds the IDs of Command's named rows. It is empty for a recognized retry. With the outcome Described it holds row.Descriptions.
 	Resolution []byte
 	// Epoch is the shard's, as its leader has reported it.
 	Epoch uint32

@@ -1,0 +1,169 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
+)
+
+// A retry, or any request behind a round-robin proxy, can reach a node that has not cached its sources. Rows with names would
+// cost every replica several times as much as numbered ones, just when the cluster is overloaded. So the node first asks
+// the leaders for the IDs. It caches them whatever becomes of the write (journal/source-lookup.md).
+
+const (
+	// maxLookupBytes bounds the keys in the lookup of one part. Further sources keep their names.
+	maxLookupBytes = 1 << 20
+	// A lookup is optional, so it leaves the request its minCommitTime. With less than minLookupTime to spare it is omitted.
+	minLookupTime = 100 * time.Millisecond
+)
+
+// partLookup is the lookup for the named rows of one part.
+type partLookup struct {
+	part  *replica.Part
+	state *destinationState
+	// keyOrdinals holds, for each named row, the position of its source key in the lookup.
+	keyOrdinals []int32
+	// numberedCommand is the part's command with every row numbered whose series exist.
+	numberedCommand []byte
+}
+
+// lookUpUncachedSources numbers the named rows of parts whose series exist, if the cache lacks one of their sources.
+func (b *batch) lookUpUncachedSources() error {
+	deadline := b.deadline.Add(-minCommitTime)
+	if len(b.namedHashes) == 0 || !b.writer.config.Format.Allows(topology.Format6) || time.Until(deadline) < minLookupTime {
+		return nil
+	}
+	var lookups []partLookup
+	var requests []replica.Part
+	stalls := b.flow.loadStalls()
+	for index := range b.parts {
+		lookup := partLookup{part: &b.parts[index], state: b.findState(&b.parts[index])}
+		if !stalls.Includes(lookup.part.Shard) && b.hasUncachedSource(lookup.state) {
+			requests = append(requests, replica.Part{Shard: lookup.part.Shard, Command: lookup.encodeRequest()})
+			lookups = append(lookups, lookup)
+		}
+	}
+	if len(lookups) == 0 {
+		return nil
+	}
+	b.slot.Release()
+	b.writer.config.Engine.Write(requests, deadline, b.isBackfill)
+	// The window has not counted the rows meanwhile, so the request passes its gate again.
+	slotErr := b.acquireSlot()
+	b.beginLearning()
+	for index := range lookups {
+		if requests[index].Outcome == replica.Described {
+			b.numberRows(&lookups[index], requests[index].Resolution)
+		}
+	}
+	b.finishLearning()
+	for _, lookup := range lookups {
+		if lookup.numberedCommand != nil {
+			lookup.part.Command = append(lookup.part.Command[:0], lookup.numberedCommand...)
+			b.putHeader(lookup.part.Command, lookup.state)
+		}
+	}
+	return slotErr
+}
+
+func (b *batch) hasUncachedSource(state *destinationState) bool {
+	if state.namedRowCount == 0 {
+		return false
+	}
+	next := state.firstRecord
+	for range state.rowCount {
+		record := &b.records[next]
+		if record.hashIndex >= 0 {
+			cached := b.cache.readSource(b.cache.findNumber(b.namedHashes[record.hashIndex]))
+			if cached.layout == nil || cached.epoch != state.epoch {
+				return true
+			}
+		}
+		next = record.next
+	}
+	return false
+}
+
+// encodeRequest returns the lookup command, and sets keyOrdinals.
+func (l *partLookup) encodeRequest() []byte {
+	command := store.BeginSourceLookup(l.state.epoch)
+	ordinalByKey := map[string]int32{}
+	l.keyOrdinals = make([]int32, 0, l.state.namedRowCount)
+	for rows := l.part.Command[row.BatchHeaderBytes:]; len(rows) > 0; {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if !current.Named() {
+			continue
+		}
+		key, _ := current.Names()
+		ordinal, isListed := ordinalByKey[string(key)]
+		if !isListed {
+			ordinal = int32(len(ordinalByKey))
+			if len(command) < maxLookupBytes {
+				ordinalByKey[string(key)] = ordinal
+				command = wire.AppendBytes(command, key)
+			}
+		}
+		l.keyOrdinals = append(l.keyOrdinals, ordinal)
+	}
+	return command
+}
+
+// numberRows sets numberedCommand from the leader's answer, updates the records and the state of the part, and queues the IDs for the cache.
+func (b *batch) numberRows(lookup *partLookup, answer []byte) {
+	descriptions, err := row.DecodeDescriptions(answer)
+	if err != nil || len(descriptions.Names) == 0 {
+		return
+	}
+	table := newNameTable(descriptions.Names)
+	state, keyOrdinals := lookup.state, lookup.keyOrdinals
+	firstResolved := len(b.resolvedRows)
+	command := append(make([]byte, 0, len(lookup.part.Command)/4), lookup.part.Command[:row.BatchHeaderBytes]...)
+	for rows, next := lookup.part.Command[row.BatchHeaderBytes:], state.firstRecord; len(rows) > 0; next = b.records[next].next {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		start := len(command)
+		if current.Named() {
+			if ordinal := int(keyOrdinals[0]); ordinal < len(descriptions.Sources) {
+				command = b.appendNumberedRow(command, current, &b.records[next], state, table, &descriptions.Sources[ordinal])
+			}
+			keyOrdinals = keyOrdinals[1:]
+		}
+		if len(command) == start {
+			command = append(command, current...)
+		}
+	}
+	lookup.numberedCommand = command
+	groupBySpelling(b.resolvedRows[firstResolved:], b.resolvedGroups)
+}
+
+// appendNumberedRow appends nothing if named has a new field, or is the shorter form. So a command never grows.
+func (b *batch) appendNumberedRow(
+	command []byte, named row.Row, record *rowRecord, state *destinationState, table *nameTable, source *row.DescribedSource,
+) []byte {
+	key, names := named.Names()
+	start := len(b.resolvedIndexes)
+	indexes, checksum, isComplete := table.appendIndexes(b.resolvedIndexes, source, key, names)
+	if !isComplete {
+		return command
+	}
+	extended := row.AppendResolvedRow(command, named, source.ID, indexes[start:])
+	if len(extended)-len(command) > len(named) {
+		return command
+	}
+	b.resolvedIndexes = indexes
+	resolved := b.addResolvedRow(record, state, source.ID, named, indexes[start:])
+	if b.hasTextLines && table.hasOnlyLineNames { // A spelling of remote write has one field.
+		resolved.described = source.Fields
+		resolved.describedNames = table
+	}
+	record.hashIndex = -1
+	record.nameChecksum = checksum
+	state.namedRowCount--
+	b.numberedRowCount++
+	return extended
+}

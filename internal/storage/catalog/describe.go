@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"iter"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// maxDescribedBytes bounds an encoded result of DescribeSources, and so the time that it takes.
+const maxDescribedBytes = 1 << 20
+
+// DescribeSources returns the IDs of the sources with the given keys, without dropped series. It stops at maxDescribedBytes.
+func (c *Catalog) DescribeSources(keys iter.Seq[[]byte]) *row.Descriptions {
+	const sourceBytes, fieldBytes = 4, 4
+	described := &row.Descriptions{}
+	ordinalByNameID := map[uint32]uint32{}
+	sizeBytes := 0
+	for key := range keys {
+		var source row.DescribedSource
+		var list fieldList
+		var slot uint32
+		if id, isDefined := c.LookupSource(key); isDefined {
+			source.ID = id
+			slot, _ = c.findSlot(id)
+			list = c.listFields(slot)
+		}
+		sizeBytes += sourceBytes + fieldBytes*len(list.nameIDs)
+		if sizeBytes > maxDescribedBytes {
+			break
+		}
+		source.Fields = make([]row.DescribedField, 0, len(list.nameIDs))
+		for position, nameID := range list.nameIDs {
+			field := list.getField(position)
+			if nameID == droppedName || c.isFieldDropped(slot, field) {
+				continue
+			}
+			ordinal, isListed := ordinalByNameID[nameID]
+			if !isListed {
+				ordinal = uint32(len(described.Names))
+				ordinalByNameID[nameID] = ordinal
+				described.Names = append(described.Names, c.lookupName(nameID))
+				sizeBytes += len(described.Names[ordinal])
+			}
+			source.Fields = append(source.Fields, row.DescribedField{Index: field, NameOrdinal: ordinal})
+		}
+		described.Sources = append(described.Sources, source)
+	}
+	return described
+}
