@@ -51,6 +51,15 @@ func TestRecipes(t *testing.T) {
 	}
 }
 
+// An export without --start omits expired events, which would understate the downtime.
+func TestDowntimeRecipeRefusesAnExpiredRange(t *testing.T) {
+	f := startFixture(t)
+	script := recipeRunner{f, loadRecipes(f)}.adaptRecipe("cat > downtime.py", "sensorlog retention set --readings 1d --confirm > /dev/null\ncat > downtime.py")
+	if output, err := runScript(f, "exec 2>&1\n"+script); err == nil || !strings.Contains(output, "retention has removed") {
+		t.Errorf("the recipe returned %v and printed %q, expected a refusal of the expired range", err, output)
+	}
+}
+
 func TestReadableExportsImportBack(t *testing.T) {
 	f := startFixture(t)
 	f.writeFile("m.lp", "m,turbine=t1,a/b\\ c=x power=1.5,wind=7 1711922400000000001\nm,turbine=t1,a/b\\ c=x power=2 1711922401000000000\n")
