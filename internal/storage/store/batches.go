@@ -55,6 +55,8 @@ func (s batchSegments) Times() dedup.TimeIndex { return s.reader.snapshot.versio
 
 func (s batchSegments) DurableIndex() topology.LogIndex { return s.reader.snapshot.DurableIndex() }
 
-func (s batchSegments) OpenSegment(rank int) *segment.Reader { return s.reader.openSegment(rank) }
+func (s batchSegments) OpenSegment(rank int) *segment.Reader {
+	return s.reader.layers.OpenSegment(rank)
+}
 
 func (s batchSegments) Release() { s.reader.snapshot.Release() }

@@ -2,8 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -17,31 +15,9 @@ const (
 	commandDeletion         = 2
 	commandRetention        = 3
 	commandResolvedDeletion = 5
+	commandDirections       = 7
 	commandVersion          = 1
 )
-
-// ErrSplitsRollup refuses a query or a deletion that needs readings of which only rollups are retained.
-var ErrSplitsRollup = errors.New("only rollups are retained")
-
-// Floors are the least timestamps that retention keeps, or math.MinInt64. Rollups does not exceed Readings.
-type Floors segment.Floors
-
-// clipArchived returns the part of times in which only rollups are retained.
-func (f Floors) clipArchived(times row.TimeRange) row.TimeRange {
-	if f.Readings == math.MinInt64 {
-		return segment.NoTime
-	}
-	return row.TimeRange{Min: max(times.Min, f.Rollups), Max: min(times.Max, f.Readings-1)}
-}
-
-// CheckDeletion returns an ErrSplitsRollup if times covers part of a day of which only rollups are retained.
-func (f Floors) CheckDeletion(times row.TimeRange) error {
-	if !segment.IsAligned(f.clipArchived(times), segment.Day) {
-		return fmt.Errorf("%w before %s: a deletion there must start and end at midnight UTC",
-			ErrSplitsRollup, segment.FormatTimestamp(f.Readings))
-	}
-	return nil
-}
 
 // alignDeletion shrinks times to whole days below floor. It matters only for entries of releases before 0.5.0, whose leaders did not check.
 func alignDeletion(times row.TimeRange, floor int64) row.TimeRange {
@@ -128,4 +104,21 @@ func (s *Store) applyRetention(arguments *segment.Parser) {
 	s.floors = s.floors.Raise(floors)
 	s.floors.Rollups = min(s.floors.Rollups, s.floors.Readings)
 	s.active.ChargeCommand(0)
+}
+
+// EncodeDirections returns the command that replaces the declaration.
+func EncodeDirections(directions Directions) []byte {
+	return append([]byte{commandDirections, commandVersion}, directions...)
+}
+
+func (s *Store) applyDirections(directions Directions) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.directions = s.directions.ReplaceWith(directions, s.floors.Readings)
+	s.active.ChargeCommand(0)
+}
+
+// Directions returns the declaration in force.
+func (s *Snapshot) Directions() Directions {
+	return ParseStoredDirections(string(s.directions))
 }

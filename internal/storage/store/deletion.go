@@ -186,7 +186,7 @@ func (r *Reader) findEmptyFields(selection catalog.Selection, times row.TimeRang
 		return nil, err
 	}
 	selection.Fields = removeFields(selection.Fields, slices.Sorted(slices.Values(latest.Fields)))
-	archived := r.snapshot.floors.clipArchived(times)
+	archived := r.snapshot.floors.ClipArchived(times)
 	if len(selection.Fields) == 0 || archived.Min > archived.Max {
 		return selection.Fields, nil
 	}
@@ -265,4 +265,29 @@ func (s *Store) addTombstone(index topology.LogIndex, tombstone *segment.Tombsto
 	if len(tombstone.Dropped) > 0 || len(tombstone.Series) > 0 && tombstone.Times.Min <= tombstone.Times.Max {
 		s.active.AddTombstone(tombstone, previous)
 	}
+}
+
+// CountExpiredSeries returns the number of series that have neither a reading nor a rollup. It does I/O, and may run
+// concurrently with Apply. A series that it cannot read, or does not reach before ctx ends, is not counted.
+func (s *Store) CountExpiredSeries(ctx context.Context) (expiredCount int, err error) {
+	snapshot := s.Snapshot()
+	defer snapshot.Release()
+	all := catalog.Resolver{Selectors: [][]*labels.Matcher{nil}}
+	if err := all.Update(ctx, snapshot.Catalog()); err != nil {
+		return 0, err
+	}
+	later, err := snapshot.FindLaterSeries()
+	if err != nil {
+		return 0, err
+	}
+	reader := snapshot.NewReader()
+	snapshot.Catalog().VisitSet(all.Matched.Subtract(later), func(selection catalog.Selection) bool {
+		if fields, readErr := reader.findEmptyFields(selection, row.AllTime); readErr != nil {
+			err = readErr
+		} else {
+			expiredCount += len(fields)
+		}
+		return ctx.Err() == nil
+	})
+	return expiredCount, err
 }

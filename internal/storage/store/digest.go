@@ -83,7 +83,7 @@ func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint
 			progressCount.Add(1)
 			return ctx.Err()
 		})
-		if expired := s.floors.clipArchived(row.AllTime); err == nil && expired.Min <= expired.Max {
+		if expired := s.floors.ClipArchived(row.AllTime); err == nil && expired.Min <= expired.Max {
 			err = reader.Summarize(selection, expired, segment.TenMinutes, func(field row.FieldIndex, _ int64, summary *rollup.Summary) error {
 				digest.Expired.addBucket(xxh3.HashStringSeed(names.FieldName(source, field), sourceHash), summary)
 				progressCount.Add(1)

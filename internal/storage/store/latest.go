@@ -3,12 +3,12 @@ package store
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
@@ -28,7 +28,6 @@ type latestSearch struct {
 	times      row.TimeRange
 	text       []byte
 	deleted    []row.TimeRange
-	cursor     cursor
 	order      []row.FieldIndex
 }
 
@@ -124,7 +123,7 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 		}
 	}
 	search := &r.latest
-	r.beginSource(selection)
+	r.layers.BeginSource(selection)
 	search.begin(selection.Fields, times)
 	defer search.begin(nil, times) // The pooled memory must not keep a memtable's commands alive.
 	if err := r.searchLayers(searchPosition{}); err != nil {
@@ -157,7 +156,7 @@ func (r *Reader) findLiveReadings(selection catalog.Selection, times row.TimeRan
 // searchNewestRows fills r.latestRow, and reports true, if up to maxQuickRows rows of the active memtable decide all fields.
 func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRange) bool {
 	search := &r.latest
-	r.beginSource(selection)
+	r.layers.BeginSource(selection)
 	search.begin(selection.Fields, times)
 	defer search.begin(nil, times)
 	view := r.snapshot.findActiveView()
@@ -173,14 +172,14 @@ func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRan
 func (r *Reader) mayHaveOlderLayer(times row.TimeRange) bool {
 	memtables := r.snapshot.memtables
 	for index := range len(memtables) - 1 {
-		number := memtables[index].FindNewestRow(r.source)
+		number := memtables[index].FindNewestRow(r.layers.Source())
 		if number != 0 && memtables[index].Link(number).MaxTimestamp >= times.Min {
 			return true
 		}
 	}
 	current := r.snapshot.version
 	for rank := len(current.Segments) - 1; rank >= 0 && current.TimeBounds[rank] >= times.Min; rank-- {
-		mayHold, err := current.Segments[rank].MayHold(r.source, times)
+		mayHold, err := current.Segments[rank].MayHold(r.layers.Source(), times)
 		if mayHold || err != nil || current.LacksTombstones { // The full search reports the errors.
 			return true
 		}
@@ -209,7 +208,7 @@ func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) err
 		return nil
 	}
 	slices.Sort(fields)
-	r.beginSource(catalog.Selection{Source: source, Fields: fields})
+	r.layers.BeginSource(catalog.Selection{Source: source, Fields: fields})
 	search.begin(fields, times)
 	defer search.begin(nil, times)
 	if err := r.searchLayers(searchPosition{}); err != nil {
@@ -263,10 +262,9 @@ func (r *Reader) searchLayers(after searchPosition) error {
 	}
 	segments := r.snapshot.version.Segments
 	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.first && r.snapshot.version.TimeBounds[rank] >= open.Min; rank-- {
-		r.fragments = r.fragments[:0]
-		source, err := r.addSegmentFragment(rank, open)
-		if source != nil && err == nil {
-			err = r.searchSegment(source)
+		isFound, err := r.layers.SelectSegment(rank, open)
+		if isFound {
+			err = r.searchSegment()
 			open = search.computeOpenRange()
 		}
 		if err != nil {
@@ -283,7 +281,7 @@ func (r *Reader) searchMemtable(view *memtable.View, open row.TimeRange, skipped
 	for i := range search.candidates {
 		search.candidates[i].rowNumber = 0
 	}
-	for number := view.FindNewestRow(r.source); number > skippedRows; {
+	for number := view.FindNewestRow(r.layers.Source()); number > skippedRows; {
 		link := view.Link(number)
 		if link.MaxTimestamp < open.Min {
 			break
@@ -306,7 +304,7 @@ func (r *Reader) searchMemtable(view *memtable.View, open row.TimeRange, skipped
 func (r *Reader) searchRow(view *memtable.View, number uint32, encoded row.Row) (improved bool) {
 	search := &r.latest
 	timestamp := encoded.Timestamp()
-	if len(search.fields) <= maxLookupFields {
+	if len(search.fields) <= layers.MaxLookupFields {
 		for index, field := range search.fields {
 			if candidate := &search.candidates[index]; candidate.found && candidate.timestamp >= timestamp {
 				continue
@@ -342,33 +340,26 @@ func (r *Reader) searchRow(view *memtable.View, number uint32, encoded row.Row) 
 
 // isValueDeleted reports whether a tombstone hides a value of the current source in the view's row with the given number.
 func (r *Reader) isValueDeleted(view *memtable.View, number uint32, field row.FieldIndex, timestamp int64) bool {
-	if len(r.tombstones) == 0 && len(view.Tombstones) == 0 {
+	if len(r.layers.SourceTombstones()) == 0 && len(view.Tombstones) == 0 {
 		return false
 	}
 	search := &r.latest
-	search.deleted = r.appendDeleted(search.deleted[:0], field, view.LastIndex)
-	return view.HidesValue(number, r.source, field, timestamp) ||
+	search.deleted = r.layers.AppendDeleted(search.deleted[:0], field, view.LastIndex)
+	return view.HidesValue(number, r.layers.Source(), field, timestamp) ||
 		slices.ContainsFunc(search.deleted, row.TimeRange{Min: timestamp, Max: timestamp}.Overlaps)
 }
 
-func (r *Reader) searchSegment(source *fragment) error {
+// searchSegment updates the candidates from the segment that r.layers has selected.
+func (r *Reader) searchSegment() error {
 	search := &r.latest
-	blocks := source.index.Blocks
-	blocks = blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].Times.Min > search.times.Max })]
 	for i, field := range search.fields {
 		candidate := &search.candidates[i]
-		walker := &search.cursor
-		times := search.narrowRange(candidate)
-		walker.reset(r, source, field, times, nil)
-		for index := min(len(blocks), walker.blockCount) - 1; index >= 0 && blocks[index].Times.Max >= times.Min; index-- {
-			if err := walker.loadBlock(index); err != nil {
-				return err
-			}
-			if start, end := segment.FindRows(walker.Timestamps, times); start < end {
-				value := search.copyText(walker.Values.Value(end - 1))
-				*candidate = latestCandidate{found: true, timestamp: walker.Timestamps[end-1], value: value}
-				break
-			}
+		timestamp, value, isFound, err := r.layers.FindLastReading(field, search.narrowRange(candidate))
+		if err != nil {
+			return err
+		}
+		if isFound {
+			*candidate = latestCandidate{found: true, timestamp: timestamp, value: search.copyText(value)}
 		}
 	}
 	return nil

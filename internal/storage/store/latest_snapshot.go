@@ -73,7 +73,7 @@ func (r latestSnapshot) listMemtableRows(view *memtable.View, newest, last uint3
 
 func (r latestSnapshot) SearchLayers(selection catalog.Selection, after searchPosition, readings *latest.Readings) error {
 	search := &r.latest
-	r.beginSource(selection)
+	r.layers.BeginSource(selection)
 	search.begin(selection.Fields, row.TimeRange{Min: r.snapshot.floors.Readings, Max: row.AllTime.Max})
 	defer search.begin(nil, search.times)
 	search.loadCandidates(readings)

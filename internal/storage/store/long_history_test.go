@@ -78,7 +78,7 @@ func TestCostsDoNotGrowWithHistory(t *testing.T) {
 
 	before := store.Stats().SegmentBytes
 	compactionBytes := store.shared.Counters().CompactionBytes
-	store.apply(testEntry{command: EncodeRetention(100*segment.Day, 100*segment.Day), floors: &Floors{100 * segment.Day, 100 * segment.Day}})
+	store.apply(testEntry{command: EncodeRetention(100*segment.Day, 100*segment.Day), floors: &Floors{Readings: 100 * segment.Day, Rollups: 100 * segment.Day}})
 	store.flush()
 	freedBytes, writtenBytes := before-store.Stats().SegmentBytes, store.shared.Counters().CompactionBytes-compactionBytes
 	if freedBytes < 95*dayBytes || writtenBytes > freedBytes/2 {

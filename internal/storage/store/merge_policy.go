@@ -197,3 +197,17 @@ func hasExpiredData(stored *manifest.Segment, floors segment.Floors) bool {
 	expiredCount, _ := slices.BinarySearch(stored.Quantiles, floors.Readings)
 	return expiredCount >= minExpiredQuantiles || stored.ReadingCount > 0 && stored.Times.Max < floors.Readings
 }
+
+func findCleanupScope(current *manifest.Version, stored *manifest.Segment) manifest.CleanupScope {
+	scope := manifest.CleanupScope{Floors: current.ChoosePurgeFloors()}
+	for _, tombstone := range current.FindPendingTombstones(stored) {
+		scope.TombstoneIndex = tombstone.Index
+	}
+	return scope
+}
+
+// hasCleanupFailed reports whether a rewrite of the segment has met its damage, and would do so again.
+func hasCleanupFailed(current *manifest.Version, stored *manifest.Segment) bool {
+	failed := stored.FailedCleanup.Load()
+	return failed != nil && *failed == findCleanupScope(current, stored)
+}

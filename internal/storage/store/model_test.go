@@ -98,7 +98,7 @@ func (m *model) apply(entry testEntry) {
 		for _, field := range m.directions {
 			m.directionDays[field] = m.directionDays[field].Add(segment.Intersect(segment.From(m.floors.Readings), segment.Before(entry.floors.Readings)))
 		}
-		m.floors = Floors{max(m.floors.Readings, entry.floors.Readings), max(m.floors.Rollups, entry.floors.Rollups)}
+		m.floors = Floors{Readings: max(m.floors.Readings, entry.floors.Readings), Rollups: max(m.floors.Rollups, entry.floors.Rollups)}
 	}
 }
 
@@ -295,7 +295,7 @@ func (m *model) checkRandomQueries(snapshot *Snapshot, workload *workload, rando
 		}
 		times := workload.drawRange(random)
 		steps := []int64{0, segment.TenMinutes, segment.Hour, 9 * segment.TenMinutes, segment.Day, 7 * segment.Day, 1 + random.Int64N(segment.Day)}
-		if archived := m.floors.clipArchived(times); archived.Min <= archived.Max {
+		if archived := m.floors.ClipArchived(times); archived.Min <= archived.Max {
 			times = row.TimeRange{Min: segment.LocateBucket(times.Min, segment.TenMinutes).Min, Max: segment.LocateBucket(times.Max, segment.TenMinutes).Max}
 			steps = steps[:len(steps)-1]
 		}

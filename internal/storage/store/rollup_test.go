@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -74,7 +75,7 @@ func TestLateReadingCostsOneBucket(t *testing.T) {
 	}
 	before := store.shared.Counters().RollupBytes
 	snapshot := store.pinDurable()
-	requireNoError(t, store.runRollupJob(t.Context(), snapshot, store.makeUpdateTask(snapshot.version.ListPendingSegments())))
+	requireNoError(t, store.runRollupJob(t.Context(), snapshot, store.rollupPlanner.PlanUpdate(snapshot.version.ListPendingSegments())))
 	snapshot.Release()
 	if written := store.shared.Counters().RollupBytes - before; written > 4000 {
 		t.Errorf("the update wrote %d of %d bytes of rollups, expected at most 4000", written, store.Stats().RollupBytes)
@@ -215,7 +216,7 @@ func TestRollupsCoverSeriesThatFollowAnUnflushedDrop(t *testing.T) {
 		requireNoError(t, resolver.Resolve(t.Context()))
 		store.apply(testEntry{command: resolver.Command(), deletion: &testDeletion{times: row.AllTime, dropped: []testSeries{powerSeries}}})
 		store.write(row.BatchHeader{}, testReading{testSeries{"t1", "power"}, 1, row.IntValue(2)})
-		store.apply(testEntry{command: EncodeRetention(segment.Day, math.MinInt64), floors: &Floors{segment.Day, math.MinInt64}})
+		store.apply(testEntry{command: EncodeRetention(segment.Day, math.MinInt64), floors: &Floors{Readings: segment.Day, Rollups: math.MinInt64}})
 	}
 	requireNoError(t, sender.flushAll())
 	receiver.write(row.BatchHeader{}, testReading{testSeries{"t1", "power"}, segment.Day, row.IntValue(3)})
@@ -234,7 +235,7 @@ func TestRebuildDoesNotOmitFinalRollupsThatBecomeDamaged(t *testing.T) {
 	}
 	snapshot := receiver.pinDurable()
 	_ = snapshot.version.Rollups.Finals[0].ReportCorruption(errors.New("checksum mismatch"))
-	err := receiver.runRollupJob(t.Context(), snapshot, func(j *rollupJob) error { return j.rebuildRollups(snapshot.version.Rollups.Invalid[0], true) })
+	err := receiver.runRollupJob(t.Context(), snapshot, rollups.PlanRebuild(snapshot.version.Rollups.Invalid[0]))
 	snapshot.Release()
 	requireNoError(t, errors.Join(receiver.installRollupsFrom(sender.Store, 0), receiver.mergeAll()))
 	sender.expected.requireEqual(t, receiver.Store)

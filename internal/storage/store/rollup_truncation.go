@@ -10,8 +10,8 @@ import (
 	"syscall"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
-	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -50,7 +50,7 @@ func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
 	for s.HasRollupsAfter(applied.Index) {
 		snapshot := s.pinDurable()
 		stored := snapshot.version.SelectFinalsAfter(applied.Index)[0]
-		err := s.runRollupJob(ctx, snapshot, func(j *rollupJob) error { return j.truncateFinal(stored) })
+		err := s.runRollupJob(ctx, snapshot, rollups.PlanTruncation(stored))
 		snapshot.Release()
 		if errors.Is(err, ErrCorruption) || errors.Is(err, ErrSplitsRollup) {
 			// No peer can repair the input. Queries of its days fail, but the shard accepts writes.
@@ -121,23 +121,6 @@ func (s *Store) quarantineFinalsAfter(index topology.LogIndex) error {
 		}
 	}
 	return nil
-}
-
-// truncateFinal rewrites a final file with the catalog's series and the durable index. It keeps only the days on which
-// segments rely: a new replica receives no file for later days, and must give the same answers from readings.
-func (j *rollupJob) truncateFinal(stored *manifest.Rollup) error {
-	days := segment.Intersect(stored.Info.Days, segment.Before(j.snapshot.version.FindSegmentsFinalFloor()))
-	if days.Min <= days.Max {
-		if err := j.writeFinalRecords(days); err != nil {
-			return err
-		}
-	}
-	return j.commit(func(next *manifest.RollupSet, current *manifest.Version, written []*manifest.Rollup) {
-		next.DropFinal(stored, current)
-		if written[segment.LevelFinal] != nil {
-			next.InsertFinal(written[segment.LevelFinal])
-		}
-	})
 }
 
 // RollupTerm returns the term of the last SetRollupTerm, also after a restart, or 0 if it is unknown.

@@ -171,7 +171,7 @@ func (s *Snapshot) PinRollups() ([]*PinnedSegment, error) {
 // NewReader returns a reader for one goroutine. It is valid until Release, which recycles its memory.
 func (s *Snapshot) NewReader() *Reader {
 	reader := readers.Get().(*Reader)
-	reader.snapshot = s
+	reader.attach(s)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.readers = append(s.readers, reader)
@@ -186,7 +186,6 @@ func (s *Snapshot) Release() {
 		return
 	}
 	for _, reader := range s.readers {
-		reader.detach()
 		s.store.shared.recycleReader(reader)
 	}
 	s.readers, s.released = nil, true
@@ -201,4 +200,39 @@ func (s *Store) HasSnapshots() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.snapshotCount > 0
+}
+
+// FlushedMemtable identifies a memtable that only snapshots keep in memory. It is comparable, and does not retain it.
+type FlushedMemtable struct {
+	store     *Store
+	first     topology.LogIndex
+	SizeBytes int64
+}
+
+// AppendFlushedMemtables appends the snapshot's memtables that its store has dropped.
+func (s *Snapshot) AppendFlushedMemtables(dst []FlushedMemtable) []FlushedMemtable {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	oldest := s.store.active
+	if len(s.store.frozen) > 0 {
+		oldest = s.store.frozen[0]
+	}
+	for i := range s.memtables {
+		if table := s.memtables[i].Table; table.First < oldest.First {
+			dst = append(dst, FlushedMemtable{s.store, table.First, table.SizeBytes})
+		}
+	}
+	return dst
+}
+
+// Renew releases a readable snapshot and returns the current state of its store. If that state may not be
+// readable yet (see MinReadableIndex), it does nothing and returns nil.
+func (s *Snapshot) Renew() *Snapshot {
+	renewed := s.store.Snapshot()
+	if renewed.MinReadableIndex() > max(s.MinReadableIndex(), renewed.DurableIndex()) {
+		renewed.Release()
+		return nil
+	}
+	s.Release()
+	return renewed
 }

@@ -71,7 +71,7 @@ func runWriteStages(b *testing.B, shared *Shared, memtables [][][]byte, times *s
 	})
 	reportSize("merge-B")
 	runStage(&times.rollup, func(snapshot *Snapshot) error {
-		return store.runRollupJob(b.Context(), snapshot, store.makeUpdateTask(snapshot.version.ListPendingSegments()))
+		return store.runRollupJob(b.Context(), snapshot, store.rollupPlanner.PlanUpdate(snapshot.version.ListPendingSegments()))
 	})
 	runStage(&times.dense, func(snapshot *Snapshot) error {
 		return store.mergeSegments(b.Context(), snapshot, snapshot.version.Segments, codec.Compact)

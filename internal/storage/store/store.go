@@ -17,6 +17,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
 )
 
 // ErrCorruption is wrapped by every error that damaged or missing data causes.
@@ -30,10 +31,11 @@ type IndexRange struct{ First, Last topology.LogIndex }
 
 // Store is the state of one replica of a shard.
 type Store struct {
-	directory  *manifest.Directory
-	versions   *manifest.VersionSet // Its Options.Mutex is Store.mutex.
-	quarantine quarantine
-	shared     *Shared
+	directory     *manifest.Directory
+	versions      *manifest.VersionSet // Its Options.Mutex is Store.mutex.
+	quarantine    quarantine
+	rollupPlanner rollups.Planner
+	shared        *Shared
 	// catalog changes under catalogState.mutex. A change that drops series also holds Store.mutex.
 	catalog atomic.Pointer[catalog.Catalog]
 	batches *dedup.Index

@@ -127,7 +127,7 @@ func TestRetentionAndDeletionFreeDisk(t *testing.T) {
 	command, err := EncodeDeletion([]string{`power{turbine="t1"}`}, row.AllTime)
 	requireNoError(t, err)
 	requireShrink(testEntry{command: command, deletion: &testDeletion{series: otherSeries, times: row.AllTime}}, 0.51)
-	requireShrink(testEntry{command: EncodeRetention(4*segment.Day+5, math.MinInt64), floors: &Floors{4 * segment.Day, math.MinInt64}}, 0.1)
+	requireShrink(testEntry{command: EncodeRetention(4*segment.Day+5, math.MinInt64), floors: &Floors{Readings: 4 * segment.Day, Rollups: math.MinInt64}}, 0.1)
 
 	snapshot := store.Snapshot()
 	defer snapshot.Release()
@@ -147,7 +147,7 @@ func TestRetentionAndDeletionFreeDisk(t *testing.T) {
 	command, err = EncodeDeletion([]string{"power"}, row.TimeRange{Min: 1, Max: 2*segment.Day + 1})
 	requireNoError(t, err)
 	requireShrink(testEntry{command: command, deletion: &testDeletion{times: selectDays(1, 1)}}, 0.9)
-	requireShrink(testEntry{command: EncodeRetention(0, 4*segment.Day), floors: &Floors{4 * segment.Day, 4 * segment.Day}}, 0.3)
+	requireShrink(testEntry{command: EncodeRetention(0, 4*segment.Day), floors: &Floors{Readings: 4 * segment.Day, Rollups: 4 * segment.Day}}, 0.3)
 }
 
 // A newer snapshot fills the caches that an older one then uses.
@@ -164,7 +164,7 @@ func TestCachesKeepOlderSnapshotsExact(t *testing.T) {
 		store.write(row.BatchHeader{}, readings...)
 		entries, snapshots = append(entries, testEntry{readings: readings}), append(snapshots, store.Snapshot())
 	}
-	retention := testEntry{command: EncodeRetention(segment.Day, segment.Day), floors: &Floors{segment.Day, segment.Day}}
+	retention := testEntry{command: EncodeRetention(segment.Day, segment.Day), floors: &Floors{Readings: segment.Day, Rollups: segment.Day}}
 	store.apply(retention)
 	entries, snapshots = append(entries, retention), append(snapshots, store.Snapshot())
 	for index, snapshot := range slices.Backward(snapshots) {

@@ -25,7 +25,7 @@ func (r *Reader) Summarize(selection catalog.Selection, times row.TimeRange, ste
 		return fmt.Errorf("step %d is negative", step)
 	}
 	floors := r.snapshot.floors
-	archived := floors.clipArchived(times)
+	archived := floors.ClipArchived(times)
 	if archived.Min <= archived.Max && (step%segment.TenMinutes != 0 || !segment.IsAligned(archived, segment.TenMinutes)) {
 		return floors.ReportSplitRollup()
 	}

@@ -75,7 +75,7 @@ func (s *scenario) checkWindows(snapshot *Snapshot, index topology.LogIndex, spa
 			if s.random.IntN(3) == 0 && end > math.MinInt64/2 {
 				times.Min = rollup.BucketStart(end, segment.Day)
 			}
-			if archived := expected.floors.clipArchived(times); archived.Min <= archived.Max {
+			if archived := expected.floors.ClipArchived(times); archived.Min <= archived.Max {
 				times.Min, times.Max = expected.floors.Readings, max(times.Max, expected.floors.Readings)
 			}
 			selection := catalog.Selection{Source: source, Fields: []row.FieldIndex{field}}

@@ -1,4 +1,4 @@
-package store
+package rollups
 
 import (
 	"errors"
@@ -34,7 +34,7 @@ func (r *Reader) walkLevel(level segment.Level, depth uint8, times row.TimeRange
 	if level == levelBase {
 		return r.sendBase(times, scanner)
 	}
-	if finalFloor := r.snapshot.version.FinalFloor; level == segment.LevelTenMinutes && times.Min < finalFloor {
+	if finalFloor := r.version.FinalFloor; level == segment.LevelTenMinutes && times.Min < finalFloor {
 		if err := r.sendBase(segment.Intersect(times, segment.Before(finalFloor)), scanner); err != nil {
 			return err
 		}
@@ -66,9 +66,9 @@ func (w *levelWalker) walkSpan(span row.TimeRange) (err error) {
 		omitted |= rollup.AllFields &^ rollup.FieldIntegrals // Terminators are decoded with the integrals.
 	}
 	r := w.reader
-	w.records, err = r.loadRecords(w.records, r.snapshot.version.Rollups.Derived[w.level], w.scanner.field, span, omitted)
-	if errors.Is(err, ErrCorruption) {
-		r.snapshot.store.versions.HasDamagedRollups.Store(true)
+	w.records, err = r.loadRecords(w.records, r.version.Rollups.Derived[w.level], w.scanner.field, span, omitted)
+	if errors.Is(err, segment.ErrCorruption) {
+		r.versions.HasDamagedRollups.Store(true)
 		return w.deferRange(span, levelBase, 0)
 	}
 	for records := w.records; len(records) > 0 && err == nil; {
@@ -189,4 +189,20 @@ func (w *levelWalker) sendDeferred() error {
 	}
 	w.deferred = segment.NoTime
 	return w.reader.walkLevel(w.deferredLevel, w.deferredDepth, times, w.scanner)
+}
+
+// splitIntoSpans calls visit for consecutive parts of times, which consists of whole buckets, that have at most
+// bucketCount buckets each.
+func splitIntoSpans(times row.TimeRange, width, bucketCount int64, visit func(span row.TimeRange) error) error {
+	for times.Min <= times.Max {
+		span := times
+		if uint64(times.Max-times.Min) >= uint64(width*bucketCount) {
+			span.Max = segment.LocateBucket(times.Min+width*(bucketCount-1), width).Max
+		}
+		if err := visit(span); err != nil {
+			return err
+		}
+		times = segment.Intersect(times, segment.After(span.Max))
+	}
+	return nil
 }

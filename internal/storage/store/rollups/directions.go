@@ -1,4 +1,4 @@
-package store
+package rollups
 
 import (
 	"encoding/json"
@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
@@ -17,13 +18,14 @@ import (
 const DefaultDirections = `{__name__=~"(?i).*(dir|yaw|heading|azimuth).*"}`
 
 const (
-	commandDirections = 7
 	// maxDirectionsBytes bounds a declaration, which every segment and its manifest entry repeat.
 	maxDirectionsBytes = 1024
 	// replacedFloorFormat is the last selector of a stored declaration whose predecessor had other selectors. It matches
 	// no series, and holds the readings floor at the time of that replacement.
 	replacedFloorFormat = `{__replaced_below__="%d"}`
 )
+
+var directionsParser = parser.NewParser(parser.Options{})
 
 // Directions is a declaration of the series whose rollups keep the sums of circular means, besides
 // DefaultDirections. It is a JSON list of selectors, or empty.
@@ -62,9 +64,9 @@ func (d Directions) splitReplacedFloor() (selectors []string, replacedFloor int6
 	return selectors, math.MinInt64
 }
 
-// replaceWith returns the stored form of next, which replaces the stored declaration d at the given readings floor.
+// ReplaceWith returns the stored form of next, which replaces the stored declaration d at the given readings floor.
 // A replica may write the final rollups below that floor at any later time, and must not omit the directions of d.
-func (d Directions) replaceWith(next Directions, readingsFloor int64) Directions {
+func (d Directions) ReplaceWith(next Directions, readingsFloor int64) Directions {
 	previous, replacedFloor := d.splitReplacedFloor()
 	selectors := next.ListSelectors()
 	if slices.ContainsFunc(previous, func(selector string) bool { return !slices.Contains(selectors, selector) }) {
@@ -89,23 +91,8 @@ func (d Directions) ListSelectors() (selectors []string) {
 }
 
 func (d Directions) parseSelectors() ([][]*labels.Matcher, error) {
-	return selectorParser.ParseMetricSelectors(append(d.ListSelectors(), DefaultDirections))
+	return directionsParser.ParseMetricSelectors(append(d.ListSelectors(), DefaultDirections))
 }
-
-// EncodeDirections returns the command that replaces the declaration.
-func EncodeDirections(directions Directions) []byte {
-	return append([]byte{commandDirections, commandVersion}, directions...)
-}
-
-func (s *Store) applyDirections(directions Directions) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.directions = s.directions.replaceWith(directions, s.floors.Readings)
-	s.active.ChargeCommand(0)
-}
-
-// Directions returns the declaration in force.
-func (s *Snapshot) Directions() Directions { return ParseStoredDirections(string(s.directions)) }
 
 // ParseStoredDirections returns the declaration in segment.Header.Directions, without the selector of replacedFloorFormat.
 func ParseStoredDirections(stored string) Directions {
@@ -113,14 +100,14 @@ func ParseStoredDirections(stored string) Directions {
 	return joinSelectors(selectors)
 }
 
-// selectDirections returns the series whose new records get the sums of circular means.
-func (s *Snapshot) selectDirections() (map[segment.SeriesID]bool, error) {
-	selectors, err := Directions(s.version.Rollups.Directions).parseSelectors()
+// selectSeries returns the series of names that count as directions under d.
+func (d Directions) selectSeries(names *catalog.Catalog) (map[segment.SeriesID]bool, error) {
+	selectors, err := d.parseSelectors()
 	if err != nil {
 		return nil, err
 	}
 	selected := map[segment.SeriesID]bool{}
-	s.Catalog().Select(selectors, func(selection catalog.Selection) bool {
+	names.Select(selectors, func(selection catalog.Selection) bool {
 		for _, field := range selection.Fields {
 			selected[segment.MakeSeriesID(selection.Source, field)] = true
 		}

@@ -1,4 +1,4 @@
-package store
+package layers
 
 import (
 	"math"
@@ -16,7 +16,7 @@ type cursor struct {
 	blockcache.Series
 	reader   *Reader
 	fragment *fragment
-	output   sink
+	output   Sink
 
 	head int64 // The timestamp of the next reading, unless done.
 	done bool
@@ -26,13 +26,13 @@ type cursor struct {
 	position   int
 }
 
-func (c *cursor) reset(reader *Reader, source *fragment, field row.FieldIndex, times row.TimeRange, output sink) {
+func (c *cursor) reset(reader *Reader, source *fragment, field row.FieldIndex, times row.TimeRange, output Sink) {
 	c.reader = reader
 	c.fragment = source
 	c.output = output
 	c.Field = field
 	c.Times = times
-	c.Deleted = reader.appendDeleted(c.Deleted[:0], field, source.cleanedIndex)
+	c.Deleted = reader.AppendDeleted(c.Deleted[:0], field, source.cleanedIndex)
 	c.Timestamps = nil
 	c.done = false
 	c.nextBlock = 0
@@ -89,7 +89,7 @@ func (c *cursor) seekReading(from int64) (found bool, err error) {
 // seek sets head to the first reading from the given timestamp on, or sets done.
 func (c *cursor) seek(from int64) error {
 	if c.output != nil {
-		from = c.output.findNext(from)
+		from = c.output.FindNextTimestamp(from)
 	}
 	found, err := c.seekReading(from)
 	c.done = !found || c.head > c.Times.Max
@@ -121,7 +121,7 @@ func (c *cursor) send(limit int64) error {
 		start := c.position
 		_, count := segment.FindRows(c.Timestamps[start:], row.TimeRange{Min: math.MinInt64, Max: limit})
 		c.position = min(start+count, len(c.Timestamps)-1)
-		err := c.output.addReadings(c.Timestamps, c.Values, start, start+count)
+		err := c.output.AddReadings(c.Timestamps, c.Values, start, start+count)
 		if err == nil {
 			err = c.seekAfter(c.Timestamps[start+count-1])
 		}

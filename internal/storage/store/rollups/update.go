@@ -1,4 +1,4 @@
-package store
+package rollups
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
@@ -20,9 +21,9 @@ const (
 	finestDepth          = uint8(segment.LevelTenMinutes)
 )
 
-// rollupUpdater recomputes derived records: the finest stored level from the base, and each coarser one from the next.
-type rollupUpdater struct {
-	*rollupJob
+// updater recomputes derived records: the finest stored level from the base, and each coarser one from the next.
+type updater struct {
+	*job
 	// The current source.
 	modified segment.TimeSet // The 10-minute buckets that may have changed.
 	rowCount int             // In the fragments that modify them.
@@ -34,15 +35,15 @@ type rollupUpdater struct {
 }
 
 // updateRollups makes the derived rollups exact through the last of inputs, which are the next segments.
-func (j *rollupJob) updateRollups(inputs []*manifest.Segment) error {
-	current := j.snapshot.version
+func (j *job) updateRollups(inputs []*manifest.Segment) error {
+	current := j.version
 	firstRank := slices.Index(current.Segments, inputs[0])
-	retained := segment.From(max(current.FinalFloor, j.snapshot.floors.Rollups))
-	u := &rollupUpdater{rollupJob: j}
+	retained := segment.From(max(current.FinalFloor, j.reader.floors.Rollups))
+	u := &updater{job: j}
 	j.reader.clearStaleBuckets()
 	err := j.visitSources(func(selection catalog.Selection) error {
 		for rank := firstRank; rank < firstRank+len(inputs); rank++ {
-			if _, err := j.reader.addSegmentFragment(rank, retained); err != nil {
+			if err := j.reader.layers.AddSegment(rank, retained); err != nil {
 				return err
 			}
 		}
@@ -74,23 +75,23 @@ func (j *rollupJob) updateRollups(inputs []*manifest.Segment) error {
 
 // findModifiedBuckets sets modified, rowCount and minDepth from the loaded fragments, and from the archives of the segments
 // that reach firstIndex.
-func (u *rollupUpdater) findModifiedBuckets(selection catalog.Selection, times row.TimeRange, firstIndex topology.LogIndex) error {
+func (u *updater) findModifiedBuckets(selection catalog.Selection, times row.TimeRange, firstIndex topology.LogIndex) error {
 	u.modified = u.modified[:0]
 	u.rowCount = 0
 	u.minDepth = 0
-	err := u.reader.visitTimestamps(times, func(timestamps []int64) {
-		u.modified = addBuckets(u.modified, timestamps)
+	err := u.reader.layers.VisitTimestamps(times, func(timestamps []int64) {
+		u.modified = layers.AddBuckets(u.modified, timestamps)
 		u.rowCount += len(timestamps)
 	})
-	if err != nil || !u.snapshot.version.HasArchives {
+	if err != nil || !u.version.HasArchives {
 		return err
 	}
 	archives := u.reader.openArchiveReader()
 	selection.Source |= segment.ArchiveSource
-	if err := archives.loadFragments(selection, times, firstIndex); err != nil {
+	if err := archives.LoadFragments(selection, times, firstIndex); err != nil {
 		return err
 	}
-	return archives.visitTimestamps(times, func(days []int64) {
+	return archives.VisitTimestamps(times, func(days []int64) {
 		for _, day := range days {
 			u.modified = u.modified.Add(segment.LocateBucket(day, segment.Day))
 			u.minDepth = uint8(segment.LevelHour)
@@ -98,28 +99,10 @@ func (u *rollupUpdater) findModifiedBuckets(selection catalog.Selection, times r
 	})
 }
 
-// visitTimestamps visits the timestamps within times of each block of the loaded fragments, which belong to segments.
-func (r *Reader) visitTimestamps(times row.TimeRange, visit func(timestamps []int64)) error {
-	for _, source := range r.fragments {
-		for _, block := range source.index.Blocks {
-			if !block.Times.Overlaps(times) {
-				continue
-			}
-			timestamps, err := r.readTimestamps(source, block.Extent)
-			if err != nil {
-				return err
-			}
-			start, end := segment.FindRows(timestamps, times)
-			visit(timestamps[start:end])
-		}
-	}
-	return nil
-}
-
 // addDeletionEdges marks as modified the buckets in which a new tombstone may cut a record. The records that it covers
 // need no update: reads apply it to older files.
-func (u *rollupUpdater) addDeletionEdges() {
-	for _, tombstone := range manifest.SelectLaterTombstones(u.reader.tombstones, u.snapshot.version.Rollups.Index) {
+func (u *updater) addDeletionEdges() {
+	for _, tombstone := range manifest.SelectLaterTombstones(u.reader.layers.SourceTombstones(), u.version.Rollups.Index) {
 		days := segment.Widen(tombstone.Times, segment.Day)
 		if days.Min != tombstone.Times.Min {
 			u.modified = u.modified.Add(segment.LocateBucket(tombstone.Times.Min, segment.TenMinutes))
@@ -138,10 +121,10 @@ func countBuckets(set segment.TimeSet, width int64) (count int) {
 }
 
 // chooseDepth returns the finest level whose records stand for enough of the current source's rows.
-func (u *rollupUpdater) chooseDepth() uint8 {
+func (u *updater) chooseDepth() uint8 {
 	for level := segment.LevelTenMinutes; level > segment.LevelDay; level-- {
 		u.dirty = u.dirty[:0].AddWidened(u.modified, level.Width())
-		if u.rowCount >= u.store.shared.options.MinRollupRows*countBuckets(u.dirty, level.Width()) {
+		if u.rowCount >= u.planner.MinRollupRows*countBuckets(u.dirty, level.Width()) {
 			return uint8(level)
 		}
 	}
@@ -149,7 +132,7 @@ func (u *rollupUpdater) chooseDepth() uint8 {
 }
 
 // updateSeries recomputes the modified buckets of a day that has all levels, and the whole of any other modified day.
-func (u *rollupUpdater) updateSeries(field row.FieldIndex, newDepth uint8) error {
+func (u *updater) updateSeries(field row.FieldIndex, newDepth uint8) error {
 	return u.visitBatches(field, func(batch row.TimeRange) error {
 		for batch.Min <= batch.Max {
 			run := segment.LocateBucket(batch.Min, segment.Day)
@@ -177,10 +160,10 @@ func (u *rollupUpdater) updateSeries(field row.FieldIndex, newDepth uint8) error
 }
 
 // visitBatches visits u.days in parts, for each of which it loads u.oldDays.
-func (u *rollupUpdater) visitBatches(field row.FieldIndex, visit func(batch row.TimeRange) error) error {
+func (u *updater) visitBatches(field row.FieldIndex, visit func(batch row.TimeRange) error) error {
 	for _, days := range u.days {
 		err := splitIntoSpans(days, segment.Day, batchDays, func(batch row.TimeRange) (err error) {
-			u.oldDays, err = u.reader.loadRecords(u.oldDays, u.snapshot.version.Rollups.Derived[segment.LevelDay], field, batch, rollup.AllFields)
+			u.oldDays, err = u.reader.loadRecords(u.oldDays, u.version.Rollups.Derived[segment.LevelDay], field, batch, rollup.AllFields)
 			if err != nil {
 				return err
 			}
@@ -199,7 +182,7 @@ type storedDay struct {
 	depth  uint8
 }
 
-func (u *rollupUpdater) findOldDay(day row.TimeRange) storedDay {
+func (u *updater) findOldDay(day row.TimeRange) storedDay {
 	if records := selectRecords(u.oldDays, day); len(records) > 0 {
 		return storedDay{exists: true, depth: records[0].Depth}
 	}
@@ -208,7 +191,7 @@ func (u *rollupUpdater) findOldDay(day row.TimeRange) storedDay {
 
 // recomputeLevels replaces the records of u.dirty at the level depth with those of the base within u.input, and then
 // those of their buckets at the coarser levels.
-func (u *rollupUpdater) recomputeLevels(field row.FieldIndex, depth uint8) error {
+func (u *updater) recomputeLevels(field row.FieldIndex, depth uint8) error {
 	collector := &u.collector
 	collector.reset(field, segment.Level(depth).Width(), u.isDirection(field))
 	for _, times := range u.input {
@@ -233,7 +216,7 @@ func (u *rollupUpdater) recomputeLevels(field row.FieldIndex, depth uint8) error
 }
 
 // collectFiner adds the records of a level within times to the collector: the new ones, and the stored ones in between.
-func (u *rollupUpdater) collectFiner(level segment.Level, depth uint8, times row.TimeRange) error {
+func (u *updater) collectFiner(level segment.Level, depth uint8, times row.TimeRange) error {
 	scanner := &u.collector.Scanner
 	for _, recomputed := range u.finerDirty.SkipTo(times.Min) {
 		if recomputed.Min > times.Max {
@@ -254,7 +237,7 @@ func (u *rollupUpdater) collectFiner(level segment.Level, depth uint8, times row
 }
 
 // writeLevel writes the collected records, and a marker for each dirty bucket whose older records they do not replace.
-func (u *rollupUpdater) writeLevel(level segment.Level, field row.FieldIndex, depth uint8) error {
+func (u *updater) writeLevel(level segment.Level, field row.FieldIndex, depth uint8) error {
 	records, width := u.collector.builder.Records, level.Width()
 	u.output = u.output[:0]
 	for _, times := range u.dirty {
@@ -283,7 +266,7 @@ func hasEveryBucket(records []rollup.Record, times row.TimeRange, width int64) b
 }
 
 // appendMarkers appends a marker for each stored record within times to u.output.
-func (u *rollupUpdater) appendMarkers(level segment.Level, field row.FieldIndex, depth uint8, times row.TimeRange) (err error) {
+func (u *updater) appendMarkers(level segment.Level, field row.FieldIndex, depth uint8, times row.TimeRange) (err error) {
 	if level == segment.LevelDay && depth == finestDepth {
 		// The depth of a day without numbers spares the next update from reading all of its strings.
 		return splitIntoSpans(times, segment.Day, 1, func(day row.TimeRange) error {
@@ -291,7 +274,7 @@ func (u *rollupUpdater) appendMarkers(level segment.Level, field row.FieldIndex,
 			return nil
 		})
 	}
-	u.old, err = u.reader.loadRecords(u.old, u.snapshot.version.Rollups.Derived[level], field, times, rollup.AllFields)
+	u.old, err = u.reader.loadRecords(u.old, u.version.Rollups.Derived[level], field, times, rollup.AllFields)
 	for i := range u.old {
 		u.output = append(u.output, rollup.MakeMarker(u.old[i].FirstTimestamp, depth))
 	}
@@ -299,14 +282,14 @@ func (u *rollupUpdater) appendMarkers(level segment.Level, field row.FieldIndex,
 }
 
 // rebuildRollups recomputes the leading days of times from the base: all series of invalid or outdated days, or else the directions.
-func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
-	finalFloor := j.snapshot.version.FinalFloor
+func (j *job) rebuildRollups(times row.TimeRange, isInvalid bool) error {
+	finalFloor := j.version.FinalFloor
 	if times.Min < finalFloor {
 		times.Max = min(times.Max, finalFloor-1)
 	}
 	piece := j.choosePiece(times)
-	retained := segment.Intersect(piece, segment.From(j.snapshot.floors.Rollups))
-	u := &rollupUpdater{rollupJob: j}
+	retained := segment.Intersect(piece, segment.From(j.reader.floors.Rollups))
+	u := &updater{job: j}
 	j.reader.clearStaleBuckets()
 	err := j.visitSources(func(selection catalog.Selection) error {
 		if !isInvalid {
@@ -321,8 +304,8 @@ func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
 		return err
 	}
 	// findRebuiltDays has skipped the final files in which another reader found damage during the job.
-	if timestamp, isMissing := j.snapshot.version.FindMissingFinal(); isMissing {
-		return j.store.directory.ReportMissingRollups(timestamp)
+	if timestamp, isMissing := j.version.FindMissingFinal(); isMissing {
+		return j.versions.ReportMissingRollups(timestamp)
 	}
 	return j.commit(func(next *manifest.RollupSet, current *manifest.Version, written []*manifest.Rollup) {
 		next.AppendDerived(written)
@@ -334,9 +317,9 @@ func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
 	})
 }
 
-func (u *rollupUpdater) rebuildSource(selection catalog.Selection, times row.TimeRange) error {
-	unfinished := segment.Intersect(times, segment.From(u.snapshot.version.FinalFloor))
-	if err := u.reader.addMissingFragments(unfinished); err != nil {
+func (u *updater) rebuildSource(selection catalog.Selection, times row.TimeRange) error {
+	unfinished := segment.Intersect(times, segment.From(u.version.FinalFloor))
+	if err := u.reader.layers.AddMissingFragments(unfinished); err != nil {
 		return err
 	}
 	if err := u.findModifiedBuckets(selection, unfinished, 0); err != nil {
@@ -361,11 +344,11 @@ func (u *rollupUpdater) rebuildSource(selection catalog.Selection, times row.Tim
 }
 
 // findRebuiltDays sets u.days to the days within times on which field has data or derived records, and returns their depth.
-func (u *rollupUpdater) findRebuiltDays(field row.FieldIndex, times row.TimeRange, sourceDepth uint8) (depth uint8, err error) {
-	rollups := u.snapshot.version.Rollups
+func (u *updater) findRebuiltDays(field row.FieldIndex, times row.TimeRange, sourceDepth uint8) (depth uint8, err error) {
+	rollups := u.version.Rollups
 	u.days = u.days[:0].AddWidened(u.modified, segment.Day)
 	u.days, err = u.reader.addChunkTimes(u.days, rollups.Derived[segment.LevelDay], field, times)
-	if err != nil || times.Min >= u.snapshot.version.FinalFloor {
+	if err != nil || times.Min >= u.version.FinalFloor {
 		return sourceDepth, err
 	}
 	var finalBytes int64
@@ -383,24 +366,8 @@ func (u *rollupUpdater) findRebuiltDays(field row.FieldIndex, times row.TimeRang
 		}
 	}
 	// The final files are the 10-minute level.
-	if finalBytes >= int64(finalBytesPerReading*u.store.shared.options.MinRollupRows*countBuckets(u.days, segment.Hour))/2 {
+	if finalBytes >= int64(finalBytesPerReading*u.planner.MinRollupRows*countBuckets(u.days, segment.Hour))/2 {
 		return uint8(segment.LevelHour), nil
 	}
 	return uint8(segment.LevelDay), nil
-}
-
-// splitIntoSpans calls visit for consecutive parts of times, which consists of whole buckets, that have at most
-// bucketCount buckets each.
-func splitIntoSpans(times row.TimeRange, width, bucketCount int64, visit func(span row.TimeRange) error) error {
-	for times.Min <= times.Max {
-		span := times
-		if uint64(times.Max-times.Min) >= uint64(width*bucketCount) {
-			span.Max = segment.LocateBucket(times.Min+width*(bucketCount-1), width).Max
-		}
-		if err := visit(span); err != nil {
-			return err
-		}
-		times = segment.Intersect(times, segment.After(span.Max))
-	}
-	return nil
 }

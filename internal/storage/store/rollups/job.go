@@ -1,4 +1,4 @@
-package store
+package rollups
 
 import (
 	"cmp"
@@ -20,33 +20,36 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
-// rollupJob writes up to one rollup file per level from a snapshot of the segments, and commits them together.
-type rollupJob struct {
+// job writes up to one rollup file per level from one version, and commits them together.
+type job struct {
 	ctx      context.Context
-	store    *Store
-	snapshot *Snapshot
+	planner  *Planner
+	versions *manifest.VersionSet
+	version  *manifest.Version
+	catalog  *catalog.Catalog
 	reader   *Reader
 	buffers  memory.Reservation
-	outputs  [segment.LevelFinal + 1]*rollupOutput
+	outputs  [segment.LevelFinal + 1]*outputFile
 
 	directions map[segment.SeriesID]bool
 	collector  recordCollector
 }
 
-// rollupOutput is a rollup file that is being written.
-type rollupOutput struct {
+// outputFile is a rollup file that is being written.
+type outputFile struct {
 	number uint64
 	file   vfs.File // Nil once it is finished.
 	writer segment.RollupWriter
 	stored *manifest.Rollup
 }
 
-// runRollupJob calls work with a new job, and then drops the files that it did not commit.
-func (s *Store) runRollupJob(ctx context.Context, snapshot *Snapshot, work rollupTask) (err error) {
-	job := &rollupJob{ctx: ctx, store: s, snapshot: snapshot, reader: snapshot.NewReader()}
-	job.buffers = s.shared.Memory().NewReservation(memory.Maintenance)
+// Run performs a task, and then drops the files that it did not commit. reader must have the version for which the task
+// was planned, and no memtables. Calls must not overlap.
+func (p *Planner) Run(ctx context.Context, reader *Reader, work Task) (err error) {
+	job := &job{ctx: ctx, planner: p, versions: reader.versions, version: reader.version, catalog: reader.layers.State().Catalog, reader: reader}
+	job.buffers = p.Memory.NewReservation(memory.Maintenance)
 	defer job.buffers.Release()
-	job.directions, err = snapshot.selectDirections()
+	job.directions, err = Directions(job.version.Rollups.Directions).selectSeries(job.catalog)
 	if err == nil {
 		err = work(job)
 	}
@@ -55,47 +58,47 @@ func (s *Store) runRollupJob(ctx context.Context, snapshot *Snapshot, work rollu
 			_ = job.finishOutput(output, err) // The file is dropped.
 		}
 		if output != nil {
-			s.versions.UnpinFile(&output.stored.StoredFile)
+			job.versions.UnpinFile(&output.stored.StoredFile)
 		}
 	}
-	if errors.Is(err, ErrCorruption) && snapshot.version.Rollups.HasDamagedDerived() {
-		s.versions.HasDamagedRollups.Store(true) // The next job drops the file.
-		s.shared.options.Logger.Error("a damaged rollup file is rebuilt", "error", err)
+	if errors.Is(err, segment.ErrCorruption) && job.version.Rollups.HasDamagedDerived() {
+		job.versions.HasDamagedRollups.Store(true) // The next job drops the file.
+		p.Logger.Error("a damaged rollup file is rebuilt", "error", err)
 		return nil
 	}
 	return err
 }
 
 // beginOutput starts the file of a level. days matters for a final file only.
-func (j *rollupJob) beginOutput(level segment.Level, days row.TimeRange, tileBytes int) error {
-	number, err := j.store.versions.AllocateRollupNumber()
+func (j *job) beginOutput(level segment.Level, days row.TimeRange, tileBytes int) error {
+	number, err := j.versions.AllocateRollupNumber()
 	if err != nil {
 		return err
 	}
-	file, err := j.store.directory.FileSystem.Create(j.store.directory.LocateRollup(number))
+	file, err := j.versions.FileSystem.Create(j.versions.LocateRollup(number))
 	if err != nil {
 		return err
 	}
-	output := &rollupOutput{number: number, file: file}
-	output.writer.Reset(file, segment.RollupHeader{Level: level, Index: j.snapshot.DurableIndex(), Days: days}, tileBytes)
+	output := &outputFile{number: number, file: file}
+	output.writer.Reset(file, segment.RollupHeader{Level: level, Index: j.version.Durable.Index, Days: days}, tileBytes)
 	j.outputs[level] = output
 	return nil
 }
 
 // finishOutput completes the file unless the job has failed, and hands it to the store's reference counting.
-func (j *rollupJob) finishOutput(output *rollupOutput, err error) error {
+func (j *job) finishOutput(output *outputFile, err error) error {
 	var result segment.RollupResult
 	if err == nil {
 		result, err = output.writer.Finish()
 	}
-	j.store.shared.rollupBytes.Add(result.Size)
-	output.stored = j.store.directory.NewRollup(output.number, result)
-	j.store.versions.AdoptFile(&output.stored.StoredFile)
+	j.planner.WrittenBytes.Add(result.Size)
+	output.stored = j.versions.NewRollup(output.number, result)
+	j.versions.AdoptFile(&output.stored.StoredFile)
 	return errors.Join(err, output.file.Close())
 }
 
 // writeRecords adds records of the current source's field to the file of a level, which it begins if necessary.
-func (j *rollupJob) writeRecords(level segment.Level, field row.FieldIndex, records []rollup.Record) error {
+func (j *job) writeRecords(level segment.Level, field row.FieldIndex, records []rollup.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
@@ -104,14 +107,14 @@ func (j *rollupJob) writeRecords(level segment.Level, field row.FieldIndex, reco
 			return err
 		}
 	}
-	source := j.reader.source
+	source := j.reader.layers.Source()
 	writer := &j.outputs[level].writer
-	writer.AddRecords(source, field, xxh3.HashString(j.snapshot.Catalog().FieldName(source, field)), records)
+	writer.AddRecords(source, field, xxh3.HashString(j.catalog.FieldName(source, field)), records)
 	return cmp.Or(writer.Err(), admission.Yield(j.ctx))
 }
 
 // commit makes the files durable, and then changes the rollup set. A level without a file is nil in written.
-func (j *rollupJob) commit(edit func(next *manifest.RollupSet, current *manifest.Version, written []*manifest.Rollup)) error {
+func (j *job) commit(edit func(next *manifest.RollupSet, current *manifest.Version, written []*manifest.Rollup)) error {
 	written := make([]*manifest.Rollup, len(j.outputs))
 	for level, output := range j.outputs {
 		if output == nil {
@@ -122,24 +125,24 @@ func (j *rollupJob) commit(edit func(next *manifest.RollupSet, current *manifest
 		}
 		written[level] = output.stored
 	}
-	if err := j.store.directory.FileSystem.SyncDirectory(j.store.directory.Path); err != nil {
+	if err := j.versions.FileSystem.SyncDirectory(j.versions.Path); err != nil {
 		return err
 	}
 	failpoint.Reach(failpoint.BeforeRollupSwitch)
 	defer failpoint.Reach(failpoint.AfterRollupSwitch)
-	return j.store.versions.CommitRollups(func(next *manifest.RollupSet, current *manifest.Version) { edit(next, current, written) })
+	return j.versions.CommitRollups(func(next *manifest.RollupSet, current *manifest.Version) { edit(next, current, written) })
 }
 
 // visitSources calls visit with all fields of each source, in ascending order, after making it the reader's current one.
-func (j *rollupJob) visitSources(visit func(catalog.Selection) error) error {
-	names := j.snapshot.Catalog()
+func (j *job) visitSources(visit func(catalog.Selection) error) error {
+	names := j.catalog
 	for source := range names.Sources() {
 		selection := catalog.Selection{Source: source, Fields: names.ListStoredFields(source)}
 		if len(selection.Fields) == 0 {
 			continue
 		}
-		j.reader.beginSource(selection)
-		j.reader.lazyRankCount = len(j.snapshot.version.Segments)
+		j.reader.layers.BeginSource(selection)
+		j.reader.layers.DeferSegments(len(j.version.Segments))
 		if err := cmp.Or(visit(selection), admission.Yield(j.ctx)); err != nil {
 			return err
 		}
@@ -148,8 +151,8 @@ func (j *rollupJob) visitSources(visit func(catalog.Selection) error) error {
 	return nil
 }
 
-func (j *rollupJob) chargeBuffers() {
-	sizeBytes := j.reader.EstimateBytes()
+func (j *job) chargeBuffers() {
+	sizeBytes := j.reader.layers.EstimateBytes()
 	for _, output := range j.outputs {
 		if output != nil {
 			sizeBytes += output.writer.SumCapacity()
@@ -158,8 +161,8 @@ func (j *rollupJob) chargeBuffers() {
 	j.buffers.Resize(int64(sizeBytes))
 }
 
-func (j *rollupJob) isDirection(field row.FieldIndex) bool {
-	return j.directions[segment.MakeSeriesID(j.reader.source, field)]
+func (j *job) isDirection(field row.FieldIndex) bool {
+	return j.directions[segment.MakeSeriesID(j.reader.layers.Source(), field)]
 }
 
 // recordCollector is a scanner that accepts everything, and builds the records of one level.
@@ -196,20 +199,20 @@ func (c *recordCollector) visitRecords(_ row.FieldIndex, records []rollup.Record
 }
 
 // choosePiece returns the leading whole days of times that hold about one job's share of the stored bytes.
-func (j *rollupJob) choosePiece(times row.TimeRange) row.TimeRange {
+func (j *job) choosePiece(times row.TimeRange) row.TimeRange {
 	type sample struct{ timestamp, sizeBytes int64 }
 	var samples []sample
-	for _, stored := range j.snapshot.version.Segments {
+	for _, stored := range j.version.Segments {
 		for _, quantile := range stored.Quantiles {
 			samples = append(samples, sample{quantile, stored.Size / segment.QuantileCount})
 		}
 	}
-	for _, stored := range j.snapshot.version.Rollups.Finals {
+	for _, stored := range j.version.Rollups.Finals {
 		samples = append(samples, sample{stored.Info.MedianTime, stored.Size})
 	}
 	samples = slices.DeleteFunc(samples, func(candidate sample) bool { return !times.Contains(candidate.timestamp) })
 	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.timestamp, right.timestamp) })
-	remainingBytes := j.store.computeRollupJobBytes()
+	remainingBytes := j.planner.computeRollupJobBytes()
 	for _, next := range samples {
 		remainingBytes -= next.sizeBytes
 		if remainingBytes <= 0 {

@@ -1,13 +1,17 @@
-package store
+// Package rollups keeps and reads the rollups of one store: records that stand for a series' readings in a day, an hour
+// or 10 minutes. docs/storage.md explains how they stay exact. Package rollup has the record itself and its encoding.
+//
+// A Reader answers a scan with the coarsest records that are exact, and reads the rest through package layers.
+// A Planner chooses the next Task for a version of the files, and runs it. The lists of rollup files are in package manifest.
+package rollups
 
 import (
-	"fmt"
-
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
@@ -31,13 +35,51 @@ type Scanner struct {
 	field row.FieldIndex
 }
 
+// Reader reads series as rollup records, and as readings where no record suits. It is used by one goroutine.
+type Reader struct {
+	layers   *layers.Reader
+	version  *manifest.Version
+	versions *manifest.VersionSet
+	floors   Floors
+
+	cursors fileCursors
+	walkers [segment.LevelCount]levelWalker
+	stale   [segment.LevelCount]segment.TimeSet // The whole buckets whose derived records are outdated.
+
+	hidden         hiddenSink
+	expiredRecords []rollup.Record
+	archiveReader  *layers.Reader         // Nil until first used.
+	archiveDecoder *rollup.ArchiveDecoder // Nil until first used.
+}
+
+// Attach makes a new or detached reader read the layers of base, whose version belongs to versions. It hides what floors hide.
+func (r *Reader) Attach(base *layers.Reader, floors Floors, versions *manifest.VersionSet) {
+	r.layers, r.version, r.versions, r.floors = base, base.State().Version, versions, floors
+}
+
+// Detach drops all references to files and scanners, and keeps the buffers. It precedes the Detach of the layers.
+func (r *Reader) Detach() {
+	r.version, r.versions = nil, nil
+	r.cursors.detach()
+	if !r.layers.HasReadLayers() {
+		return
+	}
+	if r.archiveReader != nil {
+		r.archiveReader.Detach()
+	}
+	r.hidden.scanner = nil
+	for level := range r.walkers {
+		r.walkers[level].scanner = nil
+	}
+}
+
 // Scan passes the selection's data within times to scanner. Where only rollups are retained, the edges of times
 // must be multiples of 10 minutes and scanner must accept records of that width, or the error is an ErrSplitsRollup.
 func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner *Scanner) error {
-	if r.snapshot.version.LacksTombstones {
+	if r.version.LacksTombstones {
 		return manifest.ErrLacksTombstones
 	}
-	floors := r.snapshot.floors
+	floors := r.floors
 	if scanner.VisitRecords == nil {
 		times.Min = max(times.Min, floors.Readings)
 	}
@@ -59,23 +101,23 @@ func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner 
 
 // beginScan loads the layers that the derived rollups do not reflect, and reports whether those rollups are of use.
 func (r *Reader) beginScan(selection catalog.Selection, times row.TimeRange, scanner *Scanner) (usesRollups bool, err error) {
-	current := r.snapshot.version
+	current := r.version
 	usesRollups = scanner.VisitRecords != nil && scanner.MaxWidth >= segment.TenMinutes && times.Min <= times.Max &&
 		uint64(times.Max-times.Min) >= uint64(segment.TenMinutes-1) && times.Min <= current.NewestRollupTimestamp
 	if !usesRollups {
-		return false, r.loadFragments(selection, segment.Intersect(times, segment.From(current.FinalFloor)), 0)
+		return false, r.layers.LoadFragments(selection, segment.Intersect(times, segment.From(current.FinalFloor)), 0)
 	}
 	// Writes outside times do not matter, because only records within it are offered.
-	if err := r.loadFragments(selection, segment.Intersect(times, segment.From(current.FinalFloor)), current.Rollups.Index+1); err != nil {
+	if err := r.layers.LoadFragments(selection, segment.Intersect(times, segment.From(current.FinalFloor)), current.Rollups.Index+1); err != nil {
 		return false, err
 	}
-	r.lazyRankCount = current.FindRankAfter(current.Rollups.Index)
+	r.layers.DeferSegments(current.FindRankAfter(current.Rollups.Index))
 	return true, r.findStaleBuckets(times)
 }
 
 // sendThroughRollups sends the scanner's field within times, from the derived rollups on the days where they are valid.
 func (r *Reader) sendThroughRollups(times row.TimeRange, scanner *Scanner) error {
-	for _, invalid := range r.snapshot.version.Rollups.ListUnusableDays(scanner.needsIntegrals()).SkipTo(times.Min) {
+	for _, invalid := range r.version.Rollups.ListUnusableDays(scanner.needsIntegrals()).SkipTo(times.Min) {
 		if valid := segment.Intersect(times, segment.Before(invalid.Min)); valid.Min <= valid.Max {
 			if err := r.walkLevel(segment.LevelDay, 0, valid, scanner); err != nil {
 				return err
@@ -94,8 +136,8 @@ func (r *Reader) sendThroughRollups(times row.TimeRange, scanner *Scanner) error
 
 // sendBase sends the scanner's field within times without the derived rollups.
 func (r *Reader) sendBase(times row.TimeRange, scanner *Scanner) error {
-	readingsFloor := r.snapshot.floors.Readings
-	finalFloor := r.snapshot.version.FinalFloor
+	readingsFloor := r.floors.Readings
+	finalFloor := r.version.FinalFloor
 	if times.Min < readingsFloor {
 		if err := r.sendFinal(segment.Intersect(times, segment.Before(finalFloor)), scanner); err != nil {
 			return err
@@ -106,20 +148,7 @@ func (r *Reader) sendBase(times row.TimeRange, scanner *Scanner) error {
 		}
 		times.Min = readingsFloor
 	}
-	return r.mergeField(scanner.field, times, scanner)
-}
-
-// CheckAggregate returns an ErrSplitsRollup if an edge of times lies within a bucket of which only the rollup is retained.
-func (f Floors) CheckAggregate(times row.TimeRange) error {
-	if !segment.IsAligned(f.clipArchived(times), segment.TenMinutes) {
-		return f.ReportSplitRollup()
-	}
-	return nil
-}
-
-// ReportSplitRollup returns the error for a query whose buckets split the rollups below the readings floor.
-func (f Floors) ReportSplitRollup() error {
-	return fmt.Errorf("%w before %s: start, end and step must be multiples of 10 minutes there", ErrSplitsRollup, segment.FormatTimestamp(f.Readings))
+	return r.layers.MergeField(scanner.field, times, (*scannerSink)(scanner))
 }
 
 func (s *Scanner) needsIntegrals() bool { return s.Omitted&rollup.FieldIntegrals == 0 }
@@ -129,13 +158,42 @@ func (s *Scanner) usesRecord(record *rollup.Record) bool {
 	return record.Count > 0 || record.IsTerminator && s.needsIntegrals()
 }
 
-func (s *Scanner) addReadings(timestamps []int64, values *codec.Column, start, end int) error {
+// scannerSink passes the readings of a merge of layers to a Scanner.
+type scannerSink Scanner
+
+func (s *scannerSink) AddReadings(timestamps []int64, values *codec.Column, start, end int) error {
 	return s.VisitReadings(s.field, timestamps, values, start, end)
 }
 
-func (s *Scanner) findNext(from int64) int64 {
-	if s.FindNext == nil {
-		return from
+func (s *scannerSink) FindNextTimestamp(from int64) int64 {
+	if findNext := (*Scanner)(s).FindNext; findNext != nil {
+		return findNext(from)
 	}
-	return s.FindNext(from)
+	return from
+}
+
+// findStaleBuckets sets r.stale to a superset of the buckets within times that the loaded fragments touch. These are
+// the fragments of the layers that the derived rollups do not reflect.
+func (r *Reader) findStaleBuckets(times row.TimeRange) error {
+	current := r.version
+	days := segment.Widen(times, segment.Day)
+	stale := r.stale[segment.LevelTenMinutes][:0].AddWidened(current.PendingArchiveTimes, segment.Day)
+	stale, err := r.layers.AddTouchedBuckets(stale, days)
+	if err != nil {
+		return err
+	}
+	// Below finalFloor, the derived rollups are either complete or invalid.
+	stale = stale.Clip(segment.Intersect(days, segment.From(current.FinalFloor)))
+	r.stale[segment.LevelTenMinutes] = stale
+	for level := range segment.LevelTenMinutes {
+		r.stale[level] = r.stale[level][:0].AddWidened(stale, level.Width())
+	}
+	return nil
+}
+
+// clearStaleBuckets makes a walk trust all derived rollups.
+func (r *Reader) clearStaleBuckets() {
+	for level := range r.stale {
+		r.stale[level] = r.stale[level][:0]
+	}
 }

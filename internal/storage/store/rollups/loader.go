@@ -1,4 +1,4 @@
-package store
+package rollups
 
 import (
 	"slices"
@@ -18,8 +18,8 @@ const (
 	spanBuckets = 4096
 )
 
-// rollupCursor is a reader's position in one rollup file.
-type rollupCursor struct {
+// fileCursor is a reader's position in one rollup file.
+type fileCursor struct {
 	stored *manifest.Rollup
 	reader segment.Reader
 
@@ -33,26 +33,26 @@ type rollupCursor struct {
 	records []rollup.Record
 }
 
-// rollupCursors holds a reader's cursors, and reuses them in turn.
-type rollupCursors struct {
-	byFile  map[*manifest.Rollup]*rollupCursor
-	storage []*rollupCursor
+// fileCursors holds a reader's cursors, and reuses them in turn.
+type fileCursors struct {
+	byFile  map[*manifest.Rollup]*fileCursor
+	storage []*fileCursor
 	count   int // Of the cursors that were opened.
 
 	scratch []rollup.Record
 	deleted []row.TimeRange
 }
 
-func (c *rollupCursors) open(stored *manifest.Rollup) *rollupCursor {
+func (c *fileCursors) open(stored *manifest.Rollup) *fileCursor {
 	if cursor := c.byFile[stored]; cursor != nil {
 		return cursor
 	}
 	if c.byFile == nil {
-		c.byFile = map[*manifest.Rollup]*rollupCursor{}
+		c.byFile = map[*manifest.Rollup]*fileCursor{}
 	}
 	index := c.count % maxRollupCursors
 	if index == len(c.storage) {
-		c.storage = append(c.storage, new(rollupCursor))
+		c.storage = append(c.storage, new(fileCursor))
 	}
 	cursor := c.storage[index]
 	delete(c.byFile, cursor.stored)
@@ -66,7 +66,7 @@ func (c *rollupCursors) open(stored *manifest.Rollup) *rollupCursor {
 }
 
 // detach drops the references to files, and bounds the memory that is kept.
-func (c *rollupCursors) detach() {
+func (c *fileCursors) detach() {
 	if c.count == 0 {
 		return
 	}
@@ -80,24 +80,24 @@ func (c *rollupCursors) detach() {
 }
 
 // findChunks returns the chunks that the current source's field has within times in a rollup file.
-func (r *Reader) findChunks(stored *manifest.Rollup, field row.FieldIndex, times row.TimeRange) (*rollupCursor, []segment.Chunk, error) {
+func (r *Reader) findChunks(stored *manifest.Rollup, field row.FieldIndex, times row.TimeRange) (*fileCursor, []segment.Chunk, error) {
 	if !stored.Info.Times.Overlaps(times) {
 		return nil, nil, nil
 	}
-	cursor := r.rollups.open(stored)
-	if !cursor.hasSource || cursor.source != r.source {
+	cursor := r.cursors.open(stored)
+	if !cursor.hasSource || cursor.source != r.layers.Source() {
 		cursor.hasSource = false
 		cursor.chunks = cursor.chunks[:0]
-		entry, found, err := cursor.reader.FindSource(r.source)
+		entry, found, err := cursor.reader.FindSource(r.layers.Source())
 		if found {
 			cursor.chunks, err = cursor.reader.ReadChunks(cursor.chunks, entry, stored.Info.Level)
 		}
 		if err != nil {
 			return nil, nil, err
 		}
-		cursor.source = r.source
+		cursor.source = r.layers.Source()
 		cursor.hasSource = true
-		stored.PrefetchChunks(cursor.chunks, r.headers.Fields(), times)
+		stored.PrefetchChunks(cursor.chunks, r.layers.Fields(), times)
 	}
 	chunks := cursor.chunks
 	start := sort.Search(len(chunks), func(i int) bool {
@@ -126,7 +126,7 @@ func (r *Reader) addChunkTimes(set segment.TimeSet, files []*manifest.Rollup, fi
 
 // appendChunk appends the chunk's records within times, which consists of whole buckets. Those that a later
 // tombstone overlaps become markers.
-func (r *Reader) appendChunk(dst []rollup.Record, cursor *rollupCursor, chunk segment.Chunk, times row.TimeRange, omitted rollup.Fields,
+func (r *Reader) appendChunk(dst []rollup.Record, cursor *fileCursor, chunk segment.Chunk, times row.TimeRange, omitted rollup.Fields,
 ) (_ []rollup.Record, err error) {
 	start := len(dst)
 	if segment.Intersect(chunk.Times, times) == chunk.Times {
@@ -134,14 +134,14 @@ func (r *Reader) appendChunk(dst []rollup.Record, cursor *rollupCursor, chunk se
 	} else {
 		dst, err = cursor.appendPart(dst, chunk, times, omitted)
 	}
-	r.rollups.deleted = r.appendDeleted(r.rollups.deleted[:0], chunk.Field, cursor.stored.CleanedIndex.Load())
-	for _, deleted := range r.rollups.deleted {
+	r.cursors.deleted = r.layers.AppendDeleted(r.cursors.deleted[:0], chunk.Field, cursor.stored.CleanedIndex.Load())
+	for _, deleted := range r.cursors.deleted {
 		applyDeletion(selectRecords(dst[start:], segment.Widen(deleted, cursor.stored.Info.Level.Width())), deleted)
 	}
 	return dst, err
 }
 
-func (c *rollupCursor) appendPart(dst []rollup.Record, chunk segment.Chunk, times row.TimeRange, omitted rollup.Fields) (_ []rollup.Record, err error) {
+func (c *fileCursor) appendPart(dst []rollup.Record, chunk segment.Chunk, times row.TimeRange, omitted rollup.Fields) (_ []rollup.Record, err error) {
 	if c.decoded != chunk.Extent || c.omitted&^omitted != 0 || (c.omitted^omitted)&rollup.FieldDirections != 0 {
 		c.decoded = segment.Extent{}
 		c.records, err = c.reader.ReadRecords(c.records[:0], chunk.Extent, omitted)
@@ -190,7 +190,7 @@ func (r *Reader) loadRecords(dst []rollup.Record, files []*manifest.Rollup, fiel
 		if err != nil {
 			return dst[:0], err
 		}
-		dst = overlayRecords(dst, olderCount, stored.Info.Level.Width(), &r.rollups.scratch)
+		dst = overlayRecords(dst, olderCount, stored.Info.Level.Width(), &r.cursors.scratch)
 	}
 	return dst, nil
 }

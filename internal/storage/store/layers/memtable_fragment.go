@@ -1,4 +1,4 @@
-package store
+package layers
 
 import (
 	"slices"
@@ -12,14 +12,14 @@ import (
 const (
 	// maxTransposedBytes of rows are turned into blocks at a time, so that the first reading of a large source need not wait for all others.
 	maxTransposedBytes = 1 << 20
-	// maxLookupFields is the number of fields up to which searching each row beats decoding it.
-	maxLookupFields = 3
+	// MaxLookupFields is the number of fields up to which searching each row beats decoding it.
+	MaxLookupFields = 3
 )
 
 // pendingRows are the rows of a memtable's fragment that its blocks do not hold yet.
 type pendingRows struct {
 	view       *memtable.View
-	fields     []row.FieldIndex // See memtableView.copyRows.
+	fields     []row.FieldIndex // The fields that CopyRows projects, or nil for all.
 	fieldCount int
 	entries    []columnar.Entry // Ordered by timestamp, and then by log position.
 	next       int              // The index of the first pending entry.
@@ -27,8 +27,8 @@ type pendingRows struct {
 
 // addMemtableFragment adds the current source's fragment in a memtable, unless it has none of the fields within times.
 func (r *Reader) addMemtableFragment(rank int, view *memtable.View, fields []row.FieldIndex, times row.TimeRange) {
-	fieldCount := r.snapshot.Catalog().FieldCount(r.source)
-	if len(fields) > maxLookupFields || 2*len(fields) > fieldCount {
+	fieldCount := r.state.Catalog.FieldCount(r.source)
+	if len(fields) > MaxLookupFields || 2*len(fields) > fieldCount {
 		fields = nil
 	}
 	added := r.addFragment(rank, times, view.LastIndex)

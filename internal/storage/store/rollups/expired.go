@@ -1,4 +1,4 @@
-package store
+package rollups
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 )
 
 // Below the readings floor, a scan sees only 10-minute records. They come from final rollup files, and until those
@@ -32,7 +33,7 @@ func (r *Reader) offerExpired(records []rollup.Record, times row.TimeRange, scan
 			}
 		}
 		if count == 0 {
-			return r.snapshot.floors.ReportSplitRollup()
+			return r.floors.ReportSplitRollup()
 		}
 		records = records[count:]
 	}
@@ -42,9 +43,9 @@ func (r *Reader) offerExpired(records []rollup.Record, times row.TimeRange, scan
 // sendFinal sends the scanner's field within times from the final rollup files.
 func (r *Reader) sendFinal(times row.TimeRange, scanner *Scanner) error {
 	for remaining := times; remaining.Min <= remaining.Max; {
-		stored := r.snapshot.version.Rollups.FindFinal(remaining.Min)
+		stored := r.version.Rollups.FindFinal(remaining.Min)
 		if stored == nil {
-			return r.snapshot.store.directory.ReportMissingRollups(remaining.Min)
+			return r.versions.ReportMissingRollups(remaining.Min)
 		}
 		buckets := segment.Widen(segment.Intersect(remaining, stored.Info.Days), segment.TenMinutes)
 		cursor, chunks, err := r.findChunks(stored, scanner.field, buckets)
@@ -69,9 +70,9 @@ type hiddenSink struct {
 	builder rollup.Builder
 }
 
-func (*hiddenSink) findNext(from int64) int64 { return from }
+func (*hiddenSink) FindNextTimestamp(from int64) int64 { return from }
 
-func (h *hiddenSink) addReadings(timestamps []int64, values *codec.Column, start, end int) error {
+func (h *hiddenSink) AddReadings(timestamps []int64, values *codec.Column, start, end int) error {
 	h.builder.AddReadings(timestamps, values, start, end)
 	h.reader.expiredRecords = h.builder.TakeComplete(h.reader.expiredRecords)
 	return h.reader.offerExpired(h.reader.expiredRecords, row.AllTime, h.scanner)
@@ -80,7 +81,7 @@ func (h *hiddenSink) addReadings(timestamps []int64, values *codec.Column, start
 // send sends the hidden readings within times.
 func (h *hiddenSink) send(times row.TimeRange) error {
 	h.builder.Reset(segment.TenMinutes, h.scanner.Omitted&rollup.FieldDirections == 0)
-	if err := h.reader.mergeField(h.scanner.field, times, h); err != nil {
+	if err := h.reader.layers.MergeField(h.scanner.field, times, h); err != nil {
 		return err
 	}
 	return h.reader.offerExpired(h.builder.Records, row.AllTime, h.scanner)
@@ -97,13 +98,13 @@ func (r *Reader) sendHidden(times row.TimeRange, scanner *Scanner) error {
 	output := &r.hidden
 	output.reader = r
 	output.scanner = scanner
-	if !r.snapshot.version.HasArchives {
+	if !r.version.HasArchives {
 		return output.send(times)
 	}
 	remaining := times
-	selection := catalog.Selection{Source: r.source | segment.ArchiveSource, Fields: []row.FieldIndex{scanner.field}}
+	selection := catalog.Selection{Source: r.layers.Source() | segment.ArchiveSource, Fields: []row.FieldIndex{scanner.field}}
 	days := segment.Widen(times, segment.Day)
-	err := r.openArchiveReader().readLayers(selection, days, 0, func(_ row.FieldIndex, days []int64, values *codec.Column) error {
+	err := r.openArchiveReader().Read(selection, days, 0, func(_ row.FieldIndex, days []int64, values *codec.Column) error {
 		for i, day := range days {
 			if err := output.send(segment.Intersect(remaining, segment.Before(day))); err != nil {
 				return err
@@ -121,10 +122,12 @@ func (r *Reader) sendHidden(times row.TimeRange, scanner *Scanner) error {
 	return output.send(remaining)
 }
 
-func (r *Reader) openArchiveReader() *Reader {
+// openArchiveReader returns a second reader of the layers, because archives are read in the middle of a source's readings.
+func (r *Reader) openArchiveReader() *layers.Reader {
 	if r.archiveReader == nil {
-		r.archiveReader = r.snapshot.NewReader()
+		r.archiveReader = new(layers.Reader)
 	}
+	r.archiveReader.Attach(*r.layers.State())
 	return r.archiveReader
 }
 
@@ -137,7 +140,7 @@ func (r *Reader) sendArchivedDay(encoded []byte, times row.TimeRange, scanner *S
 	}
 	r.expiredRecords, err = r.archiveDecoder.DecodeDay(r.expiredRecords[:0], encoded)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrCorruption, err)
+		return fmt.Errorf("%w: %w", segment.ErrCorruption, err)
 	}
 	return r.offerExpired(r.expiredRecords, times, scanner)
 }

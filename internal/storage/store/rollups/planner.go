@@ -1,12 +1,15 @@
-package store
+package rollups
 
 import (
+	"log/slog"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
 const (
@@ -21,23 +24,37 @@ const (
 	// Files of less size count as equal, so that tiny ones merge away.
 	minRollupWeight = 16 << 10
 
-	neverDue = math.MaxInt64
+	// NeverDue is the due time of an update that no segment needs.
+	NeverDue = math.MaxInt64
 )
 
-// rollupTask is one piece of background work on the rollups.
-type rollupTask func(*rollupJob) error
-
-// computeRollupJobBytes returns the bytes of segments that one job reads, unless a single segment or day has more.
-func (s *Store) computeRollupJobBytes() int64 {
-	const maxScaleDown = 32 // A scaled-down job then writes as much as a real one.
-	return 4 * s.shared.options.FullRollupBytes / int64(min(max(s.shared.options.ScaleDown, 1), maxScaleDown))
+// Planner chooses the background work on the rollups of one store, and runs it. Its fields do not change.
+type Planner struct {
+	// MinRollupRows, RollupTileBytes, FullRollupBytes and ScaleDown are those of store.SharedOptions, with their defaults.
+	MinRollupRows, RollupTileBytes, ScaleDown int
+	FullRollupBytes                           int64
+	// CountSeries returns the present number of series in the store.
+	CountSeries func() int
+	Memory      *memory.Budget
+	Logger      *slog.Logger
+	// WrittenBytes counts the bytes of the rollup files.
+	WrittenBytes *atomic.Int64
 }
 
-// chooseUpdate returns the segments that the next update covers, and the Unix time at which it is due.
-func (s *Store) chooseUpdate(current *manifest.Version) (inputs []*manifest.Segment, dueSeconds int64) {
+// Task is one piece of background work on the rollups.
+type Task func(*job) error
+
+// computeRollupJobBytes returns the bytes of segments that one job reads, unless a single segment or day has more.
+func (p *Planner) computeRollupJobBytes() int64 {
+	const maxScaleDown = 32 // A scaled-down job then writes as much as a real one.
+	return 4 * p.FullRollupBytes / int64(min(max(p.ScaleDown, 1), maxScaleDown))
+}
+
+// ChooseUpdate returns the segments that the next update covers, and the Unix time at which it is due.
+func (p *Planner) ChooseUpdate(current *manifest.Version) (inputs []*manifest.Segment, dueSeconds int64) {
 	pending := current.ListPendingSegments()
 	if len(pending) == 0 || !current.CanWriteRollups() {
-		return nil, neverDue
+		return nil, NeverDue
 	}
 	var greatest int64
 	bulk := segment.NoTime
@@ -57,7 +74,7 @@ func (s *Store) chooseUpdate(current *manifest.Version) (inputs []*manifest.Segm
 		readingCount += stored.ReadingCount
 	}
 	switch {
-	case readingCount > int64(updateRowsFactor*s.shared.options.MinRollupRows)*int64(s.Catalog().SeriesCount()):
+	case readingCount > int64(updateRowsFactor*p.MinRollupRows)*int64(p.CountSeries()):
 		return settled, math.MinInt64
 	case current.FindFinalizableFloor() < current.Floors.Readings || slices.ContainsFunc(current.Tombstones, current.Rollups.IsCutBy):
 		return pending, math.MinInt64
@@ -68,39 +85,39 @@ func (s *Store) chooseUpdate(current *manifest.Version) (inputs []*manifest.Segm
 	}
 }
 
-// makeUpdateTask returns the task that covers the leading inputs, as many as one job admits.
-func (s *Store) makeUpdateTask(inputs []*manifest.Segment) rollupTask {
+// PlanUpdate returns the task that covers the leading inputs, as many as one job admits.
+func (p *Planner) PlanUpdate(inputs []*manifest.Segment) Task {
 	count := 1
 	totalBytes := inputs[0].Size
-	for count < len(inputs) && totalBytes+inputs[count].Size <= s.computeRollupJobBytes() {
+	for count < len(inputs) && totalBytes+inputs[count].Size <= p.computeRollupJobBytes() {
 		totalBytes += inputs[count].Size
 		count++
 	}
-	return func(j *rollupJob) error { return j.updateRollups(inputs[:count]) }
+	return func(j *job) error { return j.updateRollups(inputs[:count]) }
 }
 
-// planBeforeMerge returns the task that precedes the merge of the given segments, or nil. inputs may be empty.
-func (s *Store) planBeforeMerge(current *manifest.Version, inputs []*manifest.Segment, isIdle bool) rollupTask {
+// PlanBeforeMerge returns the task that precedes the merge of the given segments, or nil. inputs may be empty.
+func (p *Planner) PlanBeforeMerge(current *manifest.Version, inputs []*manifest.Segment, isIdle bool) Task {
 	rollups := current.Rollups
 	if rollups.HasDamagedDerived() {
-		return func(j *rollupJob) error {
-			return j.store.versions.CommitRollups(func(next *manifest.RollupSet, _ *manifest.Version) { next.DropDamaged() })
+		return func(j *job) error {
+			return j.versions.CommitRollups(func(next *manifest.RollupSet, _ *manifest.Version) { next.DropDamaged() })
 		}
 	}
 	if !current.CanWriteRollups() {
 		return nil
 	}
 	if rollups.Directions != current.Directions {
-		return func(j *rollupJob) error { return j.store.versions.CommitRollups(declareDirections) }
+		return func(j *job) error { return j.versions.CommitRollups(declareDirections) }
 	}
 	for _, files := range append(rollups.Derived[:segment.LevelCount:segment.LevelCount], rollups.Finals) {
-		if chosen := s.chooseRollupMerge(files, isIdle); chosen != nil {
-			return func(j *rollupJob) error { return j.rewriteRollups(chosen) }
+		if chosen := p.chooseRollupMerge(files, isIdle); chosen != nil {
+			return func(j *job) error { return j.rewriteRollups(chosen) }
 		}
 	}
 	// A merge across the rollups' index would make all buckets of its older inputs stale again.
 	if len(inputs) > 1 && inputs[0].Last.Index <= rollups.Index && rollups.Index < inputs[len(inputs)-1].Last.Index {
-		return s.makeUpdateTask(inputs[slices.Index(inputs, current.ListPendingSegments()[0]):])
+		return p.PlanUpdate(inputs[slices.Index(inputs, current.ListPendingSegments()[0]):])
 	}
 	return nil
 }
@@ -113,14 +130,14 @@ func declareDirections(next *manifest.RollupSet, current *manifest.Version) {
 	}
 }
 
-// planAfterMerges returns the task that is due when it is not the turn of a merge of segments, or nil. It takes an update that is
+// PlanAfterMerges returns the task that is due when it is not the turn of a merge of segments, or nil. It takes an update that is
 // due by nowSeconds.
-func (s *Store) planAfterMerges(current *manifest.Version, nowSeconds int64) rollupTask {
+func (p *Planner) PlanAfterMerges(current *manifest.Version, nowSeconds int64) Task {
 	if !current.CanWriteRollups() {
 		return nil
 	}
-	if inputs, dueSeconds := s.chooseUpdate(current); inputs != nil && dueSeconds <= nowSeconds {
-		return s.makeUpdateTask(inputs)
+	if inputs, dueSeconds := p.ChooseUpdate(current); inputs != nil && dueSeconds <= nowSeconds {
+		return p.PlanUpdate(inputs)
 	}
 	rollups := current.Rollups
 	if floor := current.FindFinalizableFloor(); floor > current.FinalFloor {
@@ -128,36 +145,36 @@ func (s *Store) planAfterMerges(current *manifest.Version, nowSeconds int64) rol
 		if replacedFloor := findReplacedFloor(current); days.Min < replacedFloor {
 			days.Max = min(days.Max, replacedFloor-1)
 		}
-		return func(j *rollupJob) error { return j.writeFinalRollups(j.choosePiece(days)) }
+		return func(j *job) error { return j.writeFinalRollups(j.choosePiece(days)) }
 	}
 	if len(rollups.Invalid) > 0 {
-		return func(j *rollupJob) error { return j.rebuildRollups(rollups.Invalid[0], true) }
+		return PlanRebuild(rollups.Invalid[0])
 	}
 	if len(rollups.Outdated) > 0 {
-		return func(j *rollupJob) error { return j.rebuildRollups(rollups.Outdated[0], true) }
+		return PlanRebuild(rollups.Outdated[0])
 	}
 	if len(rollups.Undeclared) > 0 {
-		return func(j *rollupJob) error { return j.rebuildRollups(rollups.Undeclared[0], false) }
+		return func(j *job) error { return j.rebuildRollups(rollups.Undeclared[0], false) }
 	}
-	return planRollupCleanup(current)
+	return PlanCleanup(current)
 }
 
-// planRollupCleanup returns the task that removes expired or deleted records, or nil.
-func planRollupCleanup(current *manifest.Version) rollupTask {
+// PlanCleanup returns the task that removes expired or deleted records, or nil.
+func PlanCleanup(current *manifest.Version) Task {
 	// One empty final file covers the expired days, so that a replica with an older floor can be served.
 	expiredEnd := min(current.Floors.Rollups, current.FinalFloor)
 	expired := slices.DeleteFunc(slices.Clone(current.Rollups.Finals), func(stored *manifest.Rollup) bool { return stored.Info.Days.Max >= expiredEnd })
 	if len(expired) > 1 || manifest.FindFinalGap(current.Rollups.Finals, math.MinInt64, nil) < expiredEnd {
-		return func(j *rollupJob) error { return j.writeFinalRollups(segment.Before(expiredEnd)) }
+		return func(j *job) error { return j.writeFinalRollups(segment.Before(expiredEnd)) }
 	}
 	for _, stored := range current.Rollups.ListFiles() {
 		switch {
 		case stored.Damaged():
 		case len(stored.Info.Times) > 0 && (stored.Info.MedianTime < current.FindRollupFloor(stored.Info.Level) ||
 			stored.Info.Times.Bounds().Max < current.FindRollupFloor(stored.Info.Level)):
-			return func(j *rollupJob) error { return j.rewriteRollups([]*manifest.Rollup{stored}) }
+			return func(j *job) error { return j.rewriteRollups([]*manifest.Rollup{stored}) }
 		case len(current.FindPendingRollupTombstones(stored)) > 0:
-			return func(j *rollupJob) error { return j.cleanRollups(stored) }
+			return func(j *job) error { return j.cleanRollups(stored) }
 		}
 	}
 	return nil
@@ -165,8 +182,8 @@ func planRollupCleanup(current *manifest.Version) rollupTask {
 
 // chooseRollupMerge returns neighbors among files that are worth merging, or nil: the most at the end of a run of
 // files that are not full, of which the oldest does not outweigh the others. A run that a full file follows merges whole.
-func (s *Store) chooseRollupMerge(files []*manifest.Rollup, isIdle bool) (inputs []*manifest.Rollup) {
-	fullBytes := s.shared.options.FullRollupBytes
+func (p *Planner) chooseRollupMerge(files []*manifest.Rollup, isIdle bool) (inputs []*manifest.Rollup) {
+	fullBytes := p.FullRollupBytes
 	minCount := rollupFanIn
 	minGrowth := 2.0
 	if isIdle {
@@ -193,4 +210,14 @@ func (s *Store) chooseRollupMerge(files []*manifest.Rollup, isIdle bool) (inputs
 		end = min(start, end-1)
 	}
 	return inputs
+}
+
+// PlanTruncation returns the task that rewrites a final file to the series and the durable index of its version, after a forced recovery.
+func PlanTruncation(stored *manifest.Rollup) Task {
+	return func(j *job) error { return j.truncateFinal(stored) }
+}
+
+// PlanRebuild returns the task that recomputes the derived rollups of the leading days of times for all series.
+func PlanRebuild(times row.TimeRange) Task {
+	return func(j *job) error { return j.rebuildRollups(times, true) }
 }

@@ -1,4 +1,4 @@
-package store
+package rollups
 
 import (
 	"slices"
@@ -11,16 +11,16 @@ import (
 )
 
 // mergeRollups replaces neighbors of one derived level with their net effect, without deleted and expired records.
-func (j *rollupJob) mergeRollups(inputs []*manifest.Rollup) error {
+func (j *job) mergeRollups(inputs []*manifest.Rollup) error {
 	level := inputs[0].Info.Level
-	tileBytes := j.store.shared.options.RollupTileBytes
+	tileBytes := j.planner.RollupTileBytes
 	if level == segment.LevelTenMinutes { // Long queries read only their edges from it.
 		tileBytes = 0
 	}
 	if err := j.beginOutput(level, segment.NoTime, tileBytes); err != nil {
 		return err
 	}
-	retained := segment.From(j.snapshot.version.FindRollupFloor(level))
+	retained := segment.From(j.version.FindRollupFloor(level))
 	var spans segment.TimeSet
 	var records []rollup.Record
 	copySeries := func(field row.FieldIndex) (err error) {
@@ -57,7 +57,7 @@ func (j *rollupJob) mergeRollups(inputs []*manifest.Rollup) error {
 
 // writeFinalRollups writes the final file of the given whole days. It either extends the final files, from readings
 // and derived rollups, or replaces some of them.
-func (j *rollupJob) writeFinalRollups(days row.TimeRange) error {
+func (j *job) writeFinalRollups(days row.TimeRange) error {
 	if err := j.writeFinalRecords(days); err != nil {
 		return err
 	}
@@ -67,13 +67,13 @@ func (j *rollupJob) writeFinalRollups(days row.TimeRange) error {
 }
 
 // writeFinalRecords begins the job's final file, and writes the records of days to it.
-func (j *rollupJob) writeFinalRecords(days row.TimeRange) error {
+func (j *job) writeFinalRecords(days row.TimeRange) error {
 	if err := j.beginOutput(segment.LevelFinal, days, 0); err != nil {
 		return err
 	}
-	current := j.snapshot.version
+	current := j.version
 	collector := &j.collector
-	times := segment.Intersect(days, segment.From(j.snapshot.floors.Rollups))
+	times := segment.Intersect(days, segment.From(j.reader.floors.Rollups))
 	isReplacement := days.Max < current.FinalFloor
 	// The current declaration may lack series that were directions when these days expired.
 	keepsAllDirections := isReplacement || days.Min < findReplacedFloor(current)
@@ -106,20 +106,20 @@ func (j *rollupJob) writeFinalRecords(days row.TimeRange) error {
 }
 
 // cleanRollups rewrites a file without what later tombstones hide, unless they name none of its sources.
-func (j *rollupJob) cleanRollups(stored *manifest.Rollup) error {
-	isAffected, err := stored.HasDeletedSource(j.snapshot.version.FindPendingRollupTombstones(stored))
+func (j *job) cleanRollups(stored *manifest.Rollup) error {
+	isAffected, err := stored.HasDeletedSource(j.version.FindPendingRollupTombstones(stored))
 	switch {
 	case err != nil:
 		return err
 	case !isAffected:
-		stored.CleanedIndex.Store(j.snapshot.DurableIndex())
+		stored.CleanedIndex.Store(j.version.Durable.Index)
 		return nil
 	}
 	return j.rewriteRollups([]*manifest.Rollup{stored})
 }
 
 // rewriteRollups replaces neighbors of any level with one file.
-func (j *rollupJob) rewriteRollups(inputs []*manifest.Rollup) error {
+func (j *job) rewriteRollups(inputs []*manifest.Rollup) error {
 	if inputs[0].Info.Level != segment.LevelFinal {
 		return j.mergeRollups(inputs)
 	}
@@ -128,4 +128,21 @@ func (j *rollupJob) rewriteRollups(inputs []*manifest.Rollup) error {
 		days = segment.Union(days, stored.Info.Days)
 	}
 	return j.writeFinalRollups(days)
+}
+
+// truncateFinal rewrites a final file with the catalog's series and the durable index. It keeps only the days on which
+// segments rely: a new replica receives no file for later days, and must give the same answers from readings.
+func (j *job) truncateFinal(stored *manifest.Rollup) error {
+	days := segment.Intersect(stored.Info.Days, segment.Before(j.version.FindSegmentsFinalFloor()))
+	if days.Min <= days.Max {
+		if err := j.writeFinalRecords(days); err != nil {
+			return err
+		}
+	}
+	return j.commit(func(next *manifest.RollupSet, current *manifest.Version, written []*manifest.Rollup) {
+		next.DropFinal(stored, current)
+		if written[segment.LevelFinal] != nil {
+			next.InsertFinal(written[segment.LevelFinal])
+		}
+	})
 }

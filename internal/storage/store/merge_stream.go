@@ -1,0 +1,107 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/series"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+)
+
+// canSkipUnread reports whether the input is damaged, and all that the current source has within times is deleted or has expired.
+func (s *segmentStream) canSkipUnread(times row.TimeRange) bool {
+	if !s.reader.File().Damaged() {
+		return false
+	}
+	return times.Max < s.job.floors.Readings || slices.ContainsFunc(s.tombstones, func(tombstone *segment.Tombstone) bool {
+		deleted := tombstone.TimesOf(s.source)
+		return deleted.Contains(times.Min) && deleted.Contains(times.Max) && tombstone.Series.FindCoverage(s.source&^segment.ArchiveSource) == series.AllFields
+	})
+}
+
+// segmentStream yields the blocks of one merge input, source by source, without hidden data.
+type segmentStream struct {
+	job        *mergeJob
+	reader     segment.Reader
+	tombstones []*segment.Tombstone
+	nextChunk  int
+	entries    []segment.SourceEntry // The rest of the current directory chunk.
+	source     row.SourceID
+	index      segment.SourceIndex
+	blocks     []segment.BlockEntry // The rest of the current source.
+}
+
+func (s *segmentStream) reset(job *mergeJob, stored *manifest.Segment, decoder *segment.Decoder) {
+	access := segment.SequentialAccess
+	if stored.Damaged() { // A readahead would reach the damage in a skipped block.
+		access = segment.RandomAccess
+	}
+	s.reader.Reset(stored.File, decoder, access)
+	s.job, s.tombstones, s.nextChunk, s.entries = job, job.snapshot.version.FindPendingTombstones(stored), 0, nil
+}
+
+func (s *segmentStream) loadDirectory() (err error) {
+	for err == nil && len(s.entries) == 0 && s.nextChunk < s.reader.File().SourceChunkCount() {
+		s.entries, err = s.reader.ReadSources(s.nextChunk)
+		s.nextChunk++
+	}
+	return err
+}
+
+func (s *segmentStream) beginSource() error {
+	entry := s.entries[0]
+	s.source = entry.Source
+	s.entries = s.entries[1:]
+	if s.canSkipUnread(entry.Times) {
+		s.blocks = nil
+		return nil
+	}
+	err := s.reader.ReadIndex(&s.index, entry)
+	s.blocks = s.index.Blocks
+	return err
+}
+
+// CountBlocks implements columnar.BlockLoader.
+func (s *segmentStream) CountBlocks() int { return len(s.blocks) }
+
+// DecodeValues implements columnar.BlockLoader.
+func (s *segmentStream) DecodeValues(dst *codec.Column, values segment.EncodedValues) error {
+	return s.reader.DecodeValues(dst, values)
+}
+
+// LoadBlock implements columnar.BlockLoader.
+func (s *segmentStream) LoadBlock(block *segment.Block) error {
+	entry := s.blocks[0]
+	s.blocks = s.blocks[1:]
+	if entry.Times.Max < s.job.floors.Readings || s.canSkipUnread(entry.Times) {
+		block.Reset()
+		return nil
+	}
+	if len(s.tombstones) == 0 && entry.Times.Min >= s.job.floors.Readings {
+		return s.reader.OpenBlock(block, entry.Extent)
+	}
+	if err := s.reader.ReadBlock(block, entry.Extent); err != nil {
+		return err
+	}
+	removed := false
+	for _, tombstone := range s.tombstones {
+		start, end := segment.FindRows(block.Timestamps, tombstone.TimesOf(s.source))
+		for i := 0; i < len(block.Columns) && start < end; i++ {
+			if column := &block.Columns[i]; tombstone.HasSeries(s.source, column.Field) && column.RemoveRows(start, end) {
+				removed = true
+			}
+		}
+	}
+	if expiredCount, _ := slices.BinarySearch(block.Timestamps, s.job.floors.Readings); expiredCount > 0 {
+		for i := range block.Columns {
+			block.Columns[i].RemoveRows(0, expiredCount)
+		}
+		removed = true
+	}
+	if removed {
+		block.RemoveEmpty()
+	}
+	return nil
+}
