@@ -146,7 +146,7 @@ func (l *shardLoader) load(b *testing.B, memtableCount int) {
 		for l.store.NeedsMerge() {
 			var elapsed time.Duration
 			measureTime(&elapsed, func() { requireNoError(b, l.store.Merge(context.Background())) })
-			if l.store.hasMergedLast {
+			if l.store.maintenance.hasMergedLast {
 				l.mergeTime += elapsed
 			} else {
 				l.rollupTime += elapsed

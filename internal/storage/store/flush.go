@@ -31,9 +31,9 @@ func (s *Store) flushOldest() error {
 	// A failure to delete is reported by Merge, which NeedsMerge then requests.
 	defer func() { _ = s.versions.RemoveObsolete() }()
 	stored, err := s.versions.CreateSegment(s.shared.options.Now().Unix(), func(file vfs.File) (segment.Result, error) {
-		flusher := s.shared.flushWorkspaces.get()
+		flusher := s.shared.flushWorkspaces.Get()
 		result, err := flusher.WriteSegment(file, table, s.catalog.Load(), s.shared.options.BlockRows)
-		s.shared.flushWorkspaces.put(flusher, flusher.SumCapacity())
+		s.shared.flushWorkspaces.Put(flusher, flusher.SumCapacity())
 		s.shared.flushBytes.Add(result.Size)
 		return result, err
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
@@ -35,8 +36,8 @@ func TestMergesLoadBoundedDefinitions(t *testing.T) {
 	}
 	requireNoError(t, replica.Compact(t.Context()))
 	for _, stored := range replica.versions.Current().Segments {
-		if stored.Definitions.Length > maxMergedDefinitionsBytes {
-			t.Fatalf("a segment has %d bytes of definitions, expected at most %d", stored.Definitions.Length, maxMergedDefinitionsBytes)
+		if stored.Definitions.Length > merge.MaxMergedDefinitionsBytes {
+			t.Fatalf("a segment has %d bytes of definitions, expected at most %d", stored.Definitions.Length, merge.MaxMergedDefinitionsBytes)
 		}
 	}
 	if count := len(replica.versions.Current().Segments); count > 8 {

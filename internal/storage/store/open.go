@@ -9,7 +9,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
-	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -28,14 +27,9 @@ func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenRepo
 	s.directory = &manifest.Directory{FileSystem: fileSystem, Path: directory, Cache: shared.cache, Logger: shared.options.Logger}
 	s.catalogState.lastStep = s.definitionStep
 	s.batches = dedup.NewIndex(&batchLayers{store: s}, shared.recent, shared.Memory())
-	options := &shared.options
-	s.rollupPlanner = rollups.Planner{
-		MinRollupRows: options.MinRollupRows, RollupTileBytes: options.RollupTileBytes, FullRollupBytes: options.FullRollupBytes,
-		ScaleDown: options.ScaleDown, Memory: options.Memory, Logger: options.Logger, WrittenBytes: &shared.rollupBytes,
-		CountSeries: func() int { return s.Catalog().SeriesCount() },
-	}
+	s.maintenance.initialize(s)
 	versions, damage, err := manifest.Open(s.directory, manifest.Options{
-		Mutex: &s.mutex, Format: options.Format, IsFull: s.isFull, PrepareVersion: s.updateMergeNeeds,
+		Mutex: &s.mutex, Format: shared.options.Format, IsFull: s.maintenance.policy.IsFull, PrepareVersion: s.maintenance.updateNeeds,
 		ManifestBytes: &shared.flushBytes, RollupManifestBytes: &shared.rollupBytes,
 	}, manifest.Loader{ReadMetadata: s.readMetadata, LoadCatalog: s.loadCatalog})
 	if err != nil {
@@ -43,6 +37,7 @@ func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenRepo
 	}
 	current := versions.Current()
 	s.versions, s.floors, s.directions = versions, current.Floors, Directions(current.Directions)
+	s.maintenance.runner.Versions = versions
 	s.quarantine = quarantine{versions: versions, mutex: &s.mutex}
 	s.chargeCatalog()
 	s.active = memtable.New(current.Durable.Index+1, s.Catalog().Mark())

@@ -75,7 +75,7 @@ func TestLateReadingCostsOneBucket(t *testing.T) {
 	}
 	before := store.shared.Counters().RollupBytes
 	snapshot := store.pinDurable()
-	requireNoError(t, store.runRollupJob(t.Context(), snapshot, store.rollupPlanner.PlanUpdate(snapshot.version.ListPendingSegments())))
+	requireNoError(t, store.maintenance.runRollupJob(t.Context(), snapshot, store.maintenance.planner.PlanUpdate(snapshot.version.ListPendingSegments())))
 	snapshot.Release()
 	if written := store.shared.Counters().RollupBytes - before; written > 4000 {
 		t.Errorf("the update wrote %d of %d bytes of rollups, expected at most 4000", written, store.Stats().RollupBytes)
@@ -235,7 +235,7 @@ func TestRebuildDoesNotOmitFinalRollupsThatBecomeDamaged(t *testing.T) {
 	}
 	snapshot := receiver.pinDurable()
 	_ = snapshot.version.Rollups.Finals[0].ReportCorruption(errors.New("checksum mismatch"))
-	err := receiver.runRollupJob(t.Context(), snapshot, rollups.PlanRebuild(snapshot.version.Rollups.Invalid[0]))
+	err := receiver.maintenance.runRollupJob(t.Context(), snapshot, rollups.PlanRebuild(snapshot.version.Rollups.Invalid[0]))
 	snapshot.Release()
 	requireNoError(t, errors.Join(receiver.installRollupsFrom(sender.Store, 0), receiver.mergeAll()))
 	sender.expected.requireEqual(t, receiver.Store)

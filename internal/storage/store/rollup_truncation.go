@@ -34,8 +34,8 @@ func (s *Store) MinReadableIndex() topology.LogIndex {
 //
 // The caller makes no call of Apply, Seal or Install meanwhile. It can be retried after an error or a crash.
 func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
-	s.mergeMutex.Lock()
-	defer s.mergeMutex.Unlock()
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
 	// A failure to delete is reported by Merge, which NeedsMerge then requests.
 	defer func() { _ = s.versions.RemoveObsolete() }()
 	s.Seal(applied)
@@ -50,7 +50,7 @@ func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
 	for s.HasRollupsAfter(applied.Index) {
 		snapshot := s.pinDurable()
 		stored := snapshot.version.SelectFinalsAfter(applied.Index)[0]
-		err := s.runRollupJob(ctx, snapshot, rollups.PlanTruncation(stored))
+		err := s.maintenance.runRollupJob(ctx, snapshot, rollups.PlanTruncation(stored))
 		snapshot.Release()
 		if errors.Is(err, ErrCorruption) || errors.Is(err, ErrSplitsRollup) {
 			// No peer can repair the input. Queries of its days fail, but the shard accepts writes.
@@ -66,8 +66,8 @@ func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
 
 // DropRollupsAfter moves the final rollup files that reflect entries after index to quarantine. FindMissingRollups then reports their days.
 func (s *Store) DropRollupsAfter(index topology.LogIndex) error {
-	s.mergeMutex.Lock()
-	defer s.mergeMutex.Unlock()
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
 	if err := s.moveFinalsToQuarantine(index); err != nil {
 		return fmt.Errorf("move final rollups to quarantine: %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
@@ -70,7 +71,7 @@ type Shared struct {
 	lastGeneration atomic.Uint64 // See cacheGeneration.id.
 
 	flushWorkspaces workspacePool[memtable.Flusher]
-	mergeWorkspaces workspacePool[mergeWorkspace]
+	mergeWorkspaces workspacePool[merge.Workspace]
 
 	flushBytes, compactionBytes, rollupBytes, transferBytes, malformedBatches, rollupInstalls atomic.Int64
 }
@@ -89,7 +90,7 @@ const (
 	maxIdleBytes      = 32 << 20
 )
 
-func (p *workspacePool[Workspace]) get() *Workspace {
+func (p *workspacePool[Workspace]) Get() *Workspace {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idle) == 0 {
@@ -101,8 +102,8 @@ func (p *workspacePool[Workspace]) get() *Workspace {
 	return workspace
 }
 
-// put keeps a workspace for reuse, unless irregular data has made its buffers larger than maxIdleBytes.
-func (p *workspacePool[Workspace]) put(workspace *Workspace, bufferBytes int) {
+// Put keeps a workspace for reuse, unless irregular data has made its buffers larger than maxIdleBytes.
+func (p *workspacePool[Workspace]) Put(workspace *Workspace, bufferBytes int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idle) < maxIdleWorkspaces && bufferBytes <= maxIdleBytes {

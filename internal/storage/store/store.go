@@ -17,7 +17,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
-	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
 )
 
 // ErrCorruption is wrapped by every error that damaged or missing data causes.
@@ -31,23 +30,19 @@ type IndexRange struct{ First, Last topology.LogIndex }
 
 // Store is the state of one replica of a shard.
 type Store struct {
-	directory     *manifest.Directory
-	versions      *manifest.VersionSet // Its Options.Mutex is Store.mutex.
-	quarantine    quarantine
-	rollupPlanner rollups.Planner
-	shared        *Shared
+	directory  *manifest.Directory
+	versions   *manifest.VersionSet // Its Options.Mutex is Store.mutex.
+	quarantine quarantine
+	shared     *Shared
 	// catalog changes under catalogState.mutex. A change that drops series also holds Store.mutex.
 	catalog atomic.Pointer[catalog.Catalog]
 	batches *dedup.Index
 
 	// The locks are taken in the order of their declaration. A commit of versions precedes catalogState.
-	mergeMutex   sync.Mutex
+	maintenance  maintenance
 	flushMutex   sync.Mutex // Held by Flush and Install, which consume frozen memtables.
 	scrub        scrubState
 	catalogState catalogState
-
-	hasMergedLast bool // The last job under mergeMutex did no work on the rollups.
-	reclaimCursor int  // Under mergeMutex: the number of failures of reclaimSpace.
 
 	mutex          sync.Mutex
 	active         *memtable.Table

@@ -1,4 +1,4 @@
-package store
+package merge
 
 import (
 	"context"
@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
@@ -20,21 +22,44 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
-// runMerge is mergeSegments, except that known damage of a single input is no error.
-func (s *Store) runMerge(ctx context.Context, snapshot *Snapshot, inputs []*manifest.Segment, effort codec.Effort) error {
+// Runner writes the merges of one store. Its fields do not change.
+type Runner struct {
+	Versions *manifest.VersionSet
+	// Commit adds a synced segment to the store, which drops the segments that it covers.
+	Commit     func(*manifest.Segment) error
+	Workspaces WorkspacePool
+	BlockRows  int // The greatest number of timestamps in a block.
+	Memory     *memory.Budget
+	Now        func() time.Time
+	// WrittenBytes counts the bytes of the merged segments.
+	WrittenBytes *atomic.Int64
+}
+
+// WorkspacePool keeps the scratch memory of a node's merges.
+type WorkspacePool interface {
+	Get() *Workspace
+	Put(workspace *Workspace, bufferBytes int)
+}
+
+// Run replaces inputs, which are neighbors in the pinned version current, with one segment.
+//
+// A damaged segment is rewritten like any other once some of its data is deleted or has expired, because a sole replica has no
+// other repair. The rewrite verifies every page that it reads, so it succeeds only if the damage lies in that data. Otherwise
+// the result is nil too, and the policy does not choose the segment again until more of its data is deleted or expires.
+func (r *Runner) Run(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, effort codec.Effort) error {
 	wasDamaged := len(inputs) == 1 && inputs[0].Damaged()
-	err := s.mergeSegments(ctx, snapshot, inputs, effort)
-	if !wasDamaged || !errors.Is(err, ErrCorruption) {
+	err := r.mergeSegments(ctx, current, inputs, effort)
+	if !wasDamaged || !errors.Is(err, segment.ErrCorruption) {
 		return err
 	}
-	scope := findCleanupScope(snapshot.version, inputs[0])
+	scope := findCleanupScope(current, inputs[0])
 	inputs[0].FailedCleanup.Store(&scope)
-	s.shared.options.Logger.Warn("a segment cannot be rewritten, because it is damaged outside its deleted and expired data", "error", err)
+	r.Versions.Logger.Warn("a segment cannot be rewritten, because it is damaged outside its deleted and expired data", "error", err)
 	return nil
 }
 
-func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []*manifest.Segment, effort codec.Effort) error {
-	job := &mergeJob{store: s, effort: effort, snapshot: snapshot, inputs: inputs, floors: snapshot.version.ChoosePurgeFloors()}
+func (r *Runner) mergeSegments(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, effort codec.Effort) error {
+	job := &job{runner: r, effort: effort, version: current, inputs: inputs, floors: current.ChoosePurgeFloors()}
 	if needed, err := job.checkNeeded(); !needed || err != nil {
 		return err
 	}
@@ -47,7 +72,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		header.PurgedIndex = max(header.PurgedIndex, input.PurgedIndex)
 		header.Directions = input.Directions
 		header.RaiseFinalFloor(input.FinalFloor())
-		for _, tombstone := range snapshot.version.FindPendingTombstones(input) {
+		for _, tombstone := range current.FindPendingTombstones(input) {
 			header.PurgedIndex = max(header.PurgedIndex, tombstone.Index)
 		}
 		flushSeconds = max(flushSeconds, input.FlushSeconds)
@@ -59,7 +84,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		header.RaiseFinalFloor(job.floors.Readings)
 	}
 	if header.Floors.Raise(job.floors) != header.Floors {
-		header.PurgedIndex = max(header.PurgedIndex, snapshot.version.Durable.Index)
+		header.PurgedIndex = max(header.PurgedIndex, current.Durable.Index)
 	}
 	// A tombstone stays until its range expires, even if no older segment exists: a repair can insert one.
 	tombstones, err := manifest.ReadTombstones(inputs)
@@ -72,48 +97,49 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 	for _, tombstone := range tombstones { // A list of every series would slow each start.
 		tombstone.HasRanges = true
 	}
-	stored, err := s.versions.CreateSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
+	stored, err := r.Versions.CreateSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
 		result, err := job.write(ctx, file, header, tombstones)
-		s.shared.compactionBytes.Add(result.Size)
+		r.WrittenBytes.Add(result.Size)
 		return result, err
 	})
 	if err != nil {
 		return err
 	}
-	defer s.versions.UnpinFile(&stored.StoredFile)
+	defer r.Versions.UnpinFile(&stored.StoredFile)
 	stored.RecentSpan, stored.IsFast = span, effort == codec.Fast
-	stored.CleanedIndex.Store(snapshot.version.Durable.Index)
+	stored.CleanedIndex.Store(current.Durable.Index)
 	failpoint.Reach(failpoint.BeforeMergeSwitch)
 	defer failpoint.Reach(failpoint.AfterMergeSwitch)
-	return s.commitSegment(stored, nil)
+	return r.Commit(stored)
 }
 
-type mergeWorkspace struct {
+// Workspace is the scratch memory of one merge. Its zero value is ready for use.
+type Workspace struct {
 	writer  segment.Writer
 	decoder segment.Decoder
 	merger  columnar.Merger
 	streams []*segmentStream
 }
 
-// mergeJob writes the net effect of inputs, without what the snapshot's tombstones and floors hide.
-type mergeJob struct {
-	store    *Store
-	snapshot *Snapshot
-	inputs   []*manifest.Segment
-	floors   segment.Floors
-	effort   codec.Effort
+// job writes the net effect of inputs, without what the version's tombstones and floors hide.
+type job struct {
+	runner  *Runner
+	version *manifest.Version
+	inputs  []*manifest.Segment
+	floors  segment.Floors
+	effort  codec.Effort
 }
 
 // checkNeeded avoids a rewrite for tombstones that name no source of the input, and a merge that cannot fit.
-func (j *mergeJob) checkNeeded() (bool, error) {
+func (j *job) checkNeeded() (bool, error) {
 	input := j.inputs[0]
-	pending := j.snapshot.version.FindPendingTombstones(input)
+	pending := j.version.FindPendingTombstones(input)
 	if len(j.inputs) == 1 && hasExpiredData(input, j.floors) {
 		return true, nil
 	}
 	if len(j.inputs) > 1 || len(pending) == 0 {
 		totalBytes := sumSizes(j.inputs)
-		freeBytes, err := j.store.directory.FileSystem.FreeBytes(j.store.directory.Path)
+		freeBytes, err := j.runner.Versions.FileSystem.FreeBytes(j.runner.Versions.Path)
 		if err == nil && freeBytes < totalBytes {
 			err = fmt.Errorf("%w: %d bytes are free, and the inputs have %d", syscall.ENOSPC, freeBytes, totalBytes)
 		}
@@ -121,14 +147,14 @@ func (j *mergeJob) checkNeeded() (bool, error) {
 	}
 	isAffected, err := input.HasDeletedSource(pending)
 	if !isAffected && err == nil {
-		input.CleanedIndex.Store(j.snapshot.version.Durable.Index)
+		input.CleanedIndex.Store(j.version.Durable.Index)
 	}
 	return isAffected, err
 }
 
-func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Header, tombstones []*segment.Tombstone,
+func (j *job) write(ctx context.Context, file vfs.File, header segment.Header, tombstones []*segment.Tombstone,
 ) (segment.Result, error) {
-	workspace := j.store.shared.mergeWorkspaces.get()
+	workspace := j.runner.Workspaces.Get()
 	for len(workspace.streams) < len(j.inputs) {
 		workspace.streams = append(workspace.streams, new(segmentStream))
 	}
@@ -137,7 +163,7 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 	var definitions [][]byte
 	for i, input := range j.inputs {
 		streams[i].reset(j, input, &workspace.decoder)
-		batchInputs[i] = &dedup.MergeInput{Reader: &streams[i].reader, KeepsIDs: dedup.IsRecent(input.FlushSeconds, j.store.shared.options.Now())}
+		batchInputs[i] = &dedup.MergeInput{Reader: &streams[i].reader, KeepsIDs: dedup.IsRecent(input.FlushSeconds, j.runner.Now())}
 		if encoded, err := input.ReadExtent(input.Definitions); err != nil {
 			return segment.Result{}, err
 		} else if len(encoded) > 0 {
@@ -166,14 +192,14 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 		stream.job = nil
 		stream.tombstones = nil
 	}
-	defer j.store.shared.mergeWorkspaces.put(workspace, workspace.merger.SumCapacity())
+	defer j.runner.Workspaces.Put(workspace, workspace.merger.SumCapacity())
 	failpoint.Reach(failpoint.MergeWritten)
 	return writer.Finish(mergedDefinitions, tombstones)
 }
 
-func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, streams []*segmentStream) error {
+func (j *job) writeSources(ctx context.Context, workspace *Workspace, streams []*segmentStream) error {
 	merger := &workspace.merger
-	buffers := j.store.shared.Memory().NewReservation(memory.Maintenance)
+	buffers := j.runner.Memory.NewReservation(memory.Maintenance)
 	defer buffers.Release()
 	var loaders []columnar.BlockLoader
 	for sourceCount := 0; ; sourceCount++ {
@@ -201,7 +227,7 @@ func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, 
 			}
 		}
 		workspace.writer.BeginSource(source)
-		if err := merger.WriteBlocks(ctx, &workspace.writer, loaders, j.store.shared.options.BlockRows); err != nil {
+		if err := merger.WriteBlocks(ctx, &workspace.writer, loaders, j.runner.BlockRows); err != nil {
 			return err
 		}
 		workspace.writer.EndSource()

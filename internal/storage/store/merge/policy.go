@@ -1,8 +1,11 @@
-package store
+// Package merge combines neighboring segments, and rewrites single ones without their deleted and expired data.
+// A Policy chooses the inputs from a manifest.Version, and a Runner writes their net effect.
+package merge
 
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
@@ -13,8 +16,8 @@ import (
 const (
 	// A segment of at least MaxSegmentBytes/fullSegmentDivisor is merged no further.
 	fullSegmentDivisor = 8
-	// maxMergedDefinitionsBytes bounds the definitions in a merge's inputs, dropped ones included. Merges and starts load them whole.
-	maxMergedDefinitionsBytes = 16 << 20
+	// MaxMergedDefinitionsBytes bounds the definitions in a merge's inputs, dropped ones included. Merges and starts load them whole.
+	MaxMergedDefinitionsBytes = 16 << 20
 	// Segments of less weight count as equal, so that tiny ones merge away.
 	minSegmentWeight = 16 << 10
 	// minExpiredQuantiles is the share of a segment, in eighths, that must have expired to justify a rewrite.
@@ -25,20 +28,28 @@ const (
 	minIdleGrowth = 1.5
 )
 
+// Policy chooses the segments that merge. It does no I/O, and replicas with equal files choose alike.
+type Policy struct {
+	// FanIn, UnmergedSegments and MaxSegmentBytes are those of store.SharedOptions, with their defaults.
+	FanIn, UnmergedSegments int
+	MaxSegmentBytes         int64
+	Now                     func() time.Time
+}
+
 // computeWeight measures a segment by its readings, because its size shrinks with every merge.
 func computeWeight(stored *manifest.Segment) float64 {
 	return float64(max(stored.ReadingCount, stored.Size/16, minSegmentWeight))
 }
 
-// planMerge returns the neighbors that Merge combines next, or one segment to rewrite, or nil.
-func (s *Store) planMerge(current *manifest.Version) []*manifest.Segment {
-	eligible := current.Segments[:max(0, len(current.Segments)-s.shared.options.UnmergedSegments)]
+// PlanMerge returns the neighbors that merge next, or one segment to rewrite, or nil.
+func (p *Policy) PlanMerge(current *manifest.Version) []*manifest.Segment {
+	eligible := current.Segments[:max(0, len(current.Segments)-p.UnmergedSegments)]
 	var inputs []*manifest.Segment
-	s.visitRuns(eligible, func(run []*manifest.Segment, closed bool) {
-		if chosen := s.chooseTier(run); chosen != nil {
+	p.visitRuns(eligible, func(run []*manifest.Segment, closed bool) {
+		if chosen := p.chooseTier(run); chosen != nil {
 			inputs = chosen
 		} else if closed && len(run) > 1 {
-			inputs = s.limitInputs(run)
+			inputs = p.limitInputs(run)
 		}
 	})
 	if inputs != nil {
@@ -47,16 +58,16 @@ func (s *Store) planMerge(current *manifest.Version) []*manifest.Segment {
 	return planCleanup(current)
 }
 
-// planCompaction is planMerge without the wait for a full tier and without sparing the newest segments.
-func (s *Store) planCompaction(current *manifest.Version) []*manifest.Segment {
+// PlanCompaction is PlanMerge without the wait for a full tier and without sparing the newest segments.
+func (p *Policy) PlanCompaction(current *manifest.Version) []*manifest.Segment {
 	var inputs []*manifest.Segment
-	s.visitRuns(current.Segments, func(run []*manifest.Segment, _ bool) {
+	p.visitRuns(current.Segments, func(run []*manifest.Segment, _ bool) {
 		if len(run) > 1 {
-			inputs = s.limitInputs(run[max(0, len(run)-2*s.shared.options.MergeFanIn):])
+			inputs = p.limitInputs(run[max(0, len(run)-2*p.FanIn):])
 		}
 	})
 	for rank, stored := range current.Segments {
-		if inputs == nil && stored.HasBatchIDs && !dedup.IsRecent(stored.FlushSeconds, s.shared.options.Now()) && !stored.Damaged() {
+		if inputs == nil && stored.HasBatchIDs && !dedup.IsRecent(stored.FlushSeconds, p.Now()) && !stored.Damaged() {
 			inputs = current.Segments[rank : rank+1]
 		}
 	}
@@ -66,36 +77,37 @@ func (s *Store) planCompaction(current *manifest.Version) []*manifest.Segment {
 	return planCleanup(current)
 }
 
-// planIdleMerge returns the most neighbors at the end of a run of which none outweighs the others by far, or nil.
+// PlanIdleMerge returns the most neighbors at the end of a run of which none outweighs the others by far, or nil.
 // Each rewrite thus grows a reading's segment by half, and a few late readings leave a large segment alone.
 // Otherwise it returns a segment that has yet to get the dense encoding.
-func (s *Store) planIdleMerge(current *manifest.Version) (inputs []*manifest.Segment) {
-	s.visitRuns(current.Segments, func(run []*manifest.Segment, _ bool) {
+func (p *Policy) PlanIdleMerge(current *manifest.Version) (inputs []*manifest.Segment) {
+	p.visitRuns(current.Segments, func(run []*manifest.Segment, _ bool) {
 		var total, greatest float64
 		var totalBytes int64
-		for start := len(run) - 1; start >= max(0, len(run)-2*s.shared.options.MergeFanIn); start-- {
+		for start := len(run) - 1; start >= max(0, len(run)-2*p.FanIn); start-- {
 			weight := computeWeight(run[start])
-			total, greatest, totalBytes = total+weight, max(greatest, weight), totalBytes+s.measureInput(run[start])
-			if total >= minIdleGrowth*greatest && totalBytes <= s.shared.options.MaxSegmentBytes {
+			total, greatest, totalBytes = total+weight, max(greatest, weight), totalBytes+p.measureInput(run[start])
+			if total >= minIdleGrowth*greatest && totalBytes <= p.MaxSegmentBytes {
 				inputs = run[start:]
 			}
 		}
 	})
 	for rank, stored := range current.Segments {
-		if inputs == nil && stored.IsFast && stored.ReadingCount > 0 && !s.isFull(stored) && !stored.Damaged() {
+		if inputs == nil && stored.IsFast && stored.ReadingCount > 0 && !p.IsFull(stored) && !stored.Damaged() {
 			inputs = current.Segments[rank : rank+1]
 		}
 	}
 	return inputs
 }
 
-func (s *Store) isFull(stored *manifest.Segment) bool {
-	return s.measureInput(stored) >= s.shared.options.MaxSegmentBytes/fullSegmentDivisor
+// IsFull reports whether a segment is merged no further.
+func (p *Policy) IsFull(stored *manifest.Segment) bool {
+	return p.measureInput(stored) >= p.MaxSegmentBytes/fullSegmentDivisor
 }
 
-// measureInput returns the segment's share of MaxSegmentBytes: its size, or its share of maxMergedDefinitionsBytes if that is greater.
-func (s *Store) measureInput(stored *manifest.Segment) int64 {
-	return max(stored.Size, stored.Definitions.Length*(s.shared.options.MaxSegmentBytes/maxMergedDefinitionsBytes))
+// measureInput returns the segment's share of MaxSegmentBytes: its size, or its share of MaxMergedDefinitionsBytes if that is greater.
+func (p *Policy) measureInput(stored *manifest.Segment) int64 {
+	return max(stored.Size, stored.Definitions.Length*(p.MaxSegmentBytes/MaxMergedDefinitionsBytes))
 }
 
 func sumSizes(segments []*manifest.Segment) (total int64) {
@@ -105,9 +117,9 @@ func sumSizes(segments []*manifest.Segment) (total int64) {
 	return total
 }
 
-// chooseEffort saves the slow encoding for outputs that are unlikely to be merged again. See journal/merges.md.
-func (s *Store) chooseEffort(inputs []*manifest.Segment) codec.Effort {
-	if len(inputs) > 1 && sumSizes(inputs) < s.shared.options.MaxSegmentBytes/fullSegmentDivisor/2 {
+// ChooseEffort saves the slow encoding for outputs that are unlikely to be merged again. See journal/merges.md.
+func (p *Policy) ChooseEffort(inputs []*manifest.Segment) codec.Effort {
+	if len(inputs) > 1 && sumSizes(inputs) < p.MaxSegmentBytes/fullSegmentDivisor/2 {
 		return codec.Fast
 	}
 	return codec.Compact
@@ -115,10 +127,10 @@ func (s *Store) chooseEffort(inputs []*manifest.Segment) codec.Effort {
 
 // visitRuns visits the maximal runs of neighbors that can merge, oldest first. A run is closed if a full
 // segment follows it, so that it cannot grow.
-func (s *Store) visitRuns(segments []*manifest.Segment, visit func(run []*manifest.Segment, closed bool)) {
+func (p *Policy) visitRuns(segments []*manifest.Segment, visit func(run []*manifest.Segment, closed bool)) {
 	start := 0
 	for rank, stored := range segments {
-		full := s.isFull(stored)
+		full := p.IsFull(stored)
 		if full || stored.Damaged() {
 			visit(segments[start:rank], full)
 			start = rank + 1
@@ -133,8 +145,8 @@ func (s *Store) visitRuns(segments []*manifest.Segment, visit func(run []*manife
 // chooseTier divides run into tiers, and returns the oldest segments of the newest tier that has enough.
 // A tier ends at the last segment whose weight is near the greatest remaining one. So a small segment between
 // large ones merges with them, and the number of segments is logarithmic in the total weight.
-func (s *Store) chooseTier(run []*manifest.Segment) (inputs []*manifest.Segment) {
-	fanIn := s.shared.options.MergeFanIn
+func (p *Policy) chooseTier(run []*manifest.Segment) (inputs []*manifest.Segment) {
+	fanIn := p.FanIn
 	for len(run) > 1 {
 		var greatest float64
 		for _, stored := range run {
@@ -145,7 +157,7 @@ func (s *Store) chooseTier(run []*manifest.Segment) (inputs []*manifest.Segment)
 			end--
 		}
 		if count := chooseInputCount(run[0], fanIn); end >= count {
-			inputs = s.limitInputs(run[:count])
+			inputs = p.limitInputs(run[:count])
 		}
 		run = run[end:]
 	}
@@ -163,11 +175,11 @@ func chooseInputCount(oldest *manifest.Segment, fanIn int) int {
 }
 
 // limitInputs returns the longest prefix of run that one merge admits.
-func (s *Store) limitInputs(run []*manifest.Segment) []*manifest.Segment {
+func (p *Policy) limitInputs(run []*manifest.Segment) []*manifest.Segment {
 	var totalBytes int64
 	for count, stored := range run {
-		totalBytes += s.measureInput(stored)
-		if totalBytes > s.shared.options.MaxSegmentBytes || count == 2*s.shared.options.MergeFanIn {
+		totalBytes += p.measureInput(stored)
+		if totalBytes > p.MaxSegmentBytes || count == 2*p.FanIn {
 			return run[:count]
 		}
 	}
@@ -178,14 +190,15 @@ func (s *Store) limitInputs(run []*manifest.Segment) []*manifest.Segment {
 func planCleanup(current *manifest.Version) []*manifest.Segment {
 	floors := current.ChoosePurgeFloors()
 	for rank, stored := range current.Segments {
-		if needsCleanup(current, stored, floors) {
+		if NeedsCleanup(current, stored, floors) {
 			return current.Segments[rank : rank+1]
 		}
 	}
 	return nil
 }
 
-func needsCleanup(current *manifest.Version, stored *manifest.Segment, floors segment.Floors) bool {
+// NeedsCleanup reports whether a rewrite can remove deleted data from a segment, or data below floors.
+func NeedsCleanup(current *manifest.Version, stored *manifest.Segment, floors segment.Floors) bool {
 	return !hasCleanupFailed(current, stored) && (hasExpiredData(stored, floors) || len(current.FindPendingTombstones(stored)) > 0)
 }
 

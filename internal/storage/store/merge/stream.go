@@ -1,4 +1,4 @@
-package store
+package merge
 
 import (
 	"slices"
@@ -23,7 +23,7 @@ func (s *segmentStream) canSkipUnread(times row.TimeRange) bool {
 
 // segmentStream yields the blocks of one merge input, source by source, without hidden data.
 type segmentStream struct {
-	job        *mergeJob
+	job        *job
 	reader     segment.Reader
 	tombstones []*segment.Tombstone
 	nextChunk  int
@@ -33,13 +33,13 @@ type segmentStream struct {
 	blocks     []segment.BlockEntry // The rest of the current source.
 }
 
-func (s *segmentStream) reset(job *mergeJob, stored *manifest.Segment, decoder *segment.Decoder) {
+func (s *segmentStream) reset(job *job, stored *manifest.Segment, decoder *segment.Decoder) {
 	access := segment.SequentialAccess
 	if stored.Damaged() { // A readahead would reach the damage in a skipped block.
 		access = segment.RandomAccess
 	}
 	s.reader.Reset(stored.File, decoder, access)
-	s.job, s.tombstones, s.nextChunk, s.entries = job, job.snapshot.version.FindPendingTombstones(stored), 0, nil
+	s.job, s.tombstones, s.nextChunk, s.entries = job, job.version.FindPendingTombstones(stored), 0, nil
 }
 
 func (s *segmentStream) loadDirectory() (err error) {

@@ -1,0 +1,179 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"syscall"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
+)
+
+// NeedsMerge reports whether Merge has work.
+func (s *Store) NeedsMerge() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	dueSeconds := s.versions.Current().UpdateDueSeconds.Load()
+	return s.versions.Current().NeedsMerge.Load() || s.versions.HasObsoleteFiles() || s.versions.HasDamagedRollups.Load() ||
+		dueSeconds != rollups.NeverDue && dueSeconds <= s.shared.options.Now().Unix()
+}
+
+// Merge performs one merge, rewrites one file without its deleted and expired data, or brings the rollups
+// forward. It also deletes the files that are no longer in use.
+func (s *Store) Merge(ctx context.Context) error {
+	_, err := s.maintenance.runJob(ctx, s.maintenance.policy.PlanMerge, s.maintenance.policy.ChooseEffort, false)
+	return err
+}
+
+// NeedsIdleMerge reports whether MergeIdle has work.
+func (s *Store) NeedsIdleMerge() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.versions.Current().NeedsIdleMerge.Load()
+}
+
+// MergeIdle performs one merge for a shard whose writes have stopped. It waits for no full tier, spares no
+// segment, uses the dense encoding and delays no update of the rollups.
+func (s *Store) MergeIdle(ctx context.Context) error {
+	_, err := s.maintenance.runJob(ctx, s.maintenance.policy.PlanIdleMerge, chooseCompactEffort, true)
+	return err
+}
+
+func chooseCompactEffort([]*manifest.Segment) codec.Effort { return codec.Compact }
+
+// Compact merges until the segments are as few as their size limit allows, and the rollups reflect them all.
+func (s *Store) Compact(ctx context.Context) error {
+	for {
+		if merged, err := s.maintenance.runJob(ctx, s.maintenance.policy.PlanCompaction, chooseCompactEffort, true); !merged || err != nil {
+			return err
+		}
+	}
+}
+
+// maintenance decides which background job runs next on a store's files, and runs one at a time.
+type maintenance struct {
+	store   *Store
+	policy  merge.Policy
+	runner  merge.Runner
+	planner rollups.Planner
+
+	mutex         sync.Mutex // Held during a job. It guards the fields below.
+	hasMergedLast bool       // The last job did no work on the rollups.
+	reclaimCursor int        // The number of failures of reclaimSpace.
+}
+
+// initialize sets everything except runner.Versions, because the opening of the versions already calls updateNeeds.
+func (m *maintenance) initialize(s *Store) {
+	shared, options := s.shared, &s.shared.options
+	m.store = s
+	m.policy = merge.Policy{
+		FanIn: options.MergeFanIn, UnmergedSegments: options.UnmergedSegments, MaxSegmentBytes: options.MaxSegmentBytes, Now: options.Now,
+	}
+	m.runner = merge.Runner{
+		Commit:     func(merged *manifest.Segment) error { return s.commitSegment(merged, nil) },
+		Workspaces: &shared.mergeWorkspaces, BlockRows: options.BlockRows, Memory: options.Memory, Now: options.Now,
+		WrittenBytes: &shared.compactionBytes,
+	}
+	m.planner = rollups.Planner{
+		MinRollupRows: options.MinRollupRows, RollupTileBytes: options.RollupTileBytes, FullRollupBytes: options.FullRollupBytes,
+		ScaleDown: options.ScaleDown, Memory: options.Memory, Logger: options.Logger, WrittenBytes: &shared.rollupBytes,
+		CountSeries: func() int { return s.Catalog().SeriesCount() },
+	}
+}
+
+// updateNeeds records in a version which background work is due for it.
+func (m *maintenance) updateNeeds(current *manifest.Version) {
+	pending, dueSeconds := m.planner.ChooseUpdate(current)
+	current.UpdateDueSeconds.Store(dueSeconds)
+	current.NeedsMerge.Store(!current.LacksTombstones && m.policy.PlanMerge(current) != nil || m.planner.PlanBeforeMerge(current, nil, false) != nil ||
+		m.planner.PlanAfterMerges(current, math.MinInt64) != nil)
+	current.NeedsIdleMerge.Store(pending != nil || !current.LacksTombstones && m.policy.PlanIdleMerge(current) != nil || m.planner.PlanBeforeMerge(current, nil, true) != nil)
+}
+
+// runJob performs one job, if any is due: a task on the rollups, or the merge that plan chooses. It reports whether there was one.
+func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) []*manifest.Segment,
+	chooseEffort func([]*manifest.Segment) codec.Effort, isIdle bool,
+) (merged bool, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.store.versions.RemoveObsolete(); err != nil {
+		return false, err
+	}
+	m.store.versions.HasDamagedRollups.Store(false)
+	snapshot := m.store.pinDurable()
+	var inputs []*manifest.Segment
+	if !snapshot.version.LacksTombstones {
+		inputs = plan(snapshot.version)
+	}
+	task := m.planner.PlanBeforeMerge(snapshot.version, inputs, isIdle)
+	// A backlog of merges takes turns with the rollups, once those lack a segment that merges no further.
+	pending := snapshot.version.ListPendingSegments()
+	if task == nil && (inputs == nil || m.hasMergedLast && len(pending) > 0 && m.policy.IsFull(pending[0])) {
+		nowSeconds := m.store.shared.options.Now().Unix()
+		if isIdle {
+			nowSeconds = rollups.NeverDue
+		}
+		task = m.planner.PlanAfterMerges(snapshot.version, nowSeconds)
+	}
+	m.hasMergedLast = task == nil
+	ctx, endJob := m.store.shared.options.Queue.BeginJob(ctx)
+	defer endJob()
+	if task != nil {
+		if err = m.runRollupJob(ctx, snapshot, task); err != nil {
+			err = fmt.Errorf("write rollups at log index %d: %w", snapshot.DurableIndex(), err)
+		}
+	} else if inputs != nil {
+		if err = m.runner.Run(ctx, snapshot.version, inputs, chooseEffort(inputs)); err != nil {
+			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
+		}
+	}
+	if errors.Is(err, syscall.ENOSPC) && m.reclaimSpace(ctx, snapshot) {
+		err = nil
+	}
+	m.updateNeeds(snapshot.version)
+	snapshot.Release()
+	m.store.versions.ReleaseTombstones()
+	return task != nil || inputs != nil, errors.Join(err, m.store.versions.RemoveObsolete())
+}
+
+// reclaimSpace follows a job that did not fit on the disk, and would otherwise be chosen again. It attempts one of the jobs that
+// lead to the removal of deleted or expired data, and reports whether that succeeded. After a failure it turns to the next.
+func (m *maintenance) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isDone bool) {
+	current := snapshot.version
+	if current.LacksTombstones || m.store.versions.RemoveObsolete() != nil {
+		return false
+	}
+	var jobs []func() error
+	floors := current.ChoosePurgeFloors()
+	for rank, stored := range current.Segments {
+		if merge.NeedsCleanup(current, stored, floors) {
+			jobs = append(jobs, func() error {
+				return m.runner.Run(ctx, snapshot.version, current.Segments[rank:rank+1], codec.Compact)
+			})
+		}
+	}
+	// Readings expire only once final rollups replace them.
+	for _, task := range []rollups.Task{m.planner.PlanAfterMerges(current, math.MinInt64), rollups.PlanCleanup(current)} {
+		if task != nil && current.CanWriteRollups() && (floors.Readings < current.Floors.Readings || rollups.PlanCleanup(current) != nil) {
+			jobs = append(jobs, func() error { return m.runRollupJob(ctx, snapshot, task) })
+		}
+	}
+	if len(jobs) == 0 {
+		return false
+	}
+	isDone = jobs[m.reclaimCursor%len(jobs)]() == nil
+	if !isDone {
+		m.reclaimCursor++
+	}
+	return isDone
+}
+
+// runRollupJob performs a task that was planned for the version of snapshot, a result of pinDurable.
+func (m *maintenance) runRollupJob(ctx context.Context, snapshot *Snapshot, task rollups.Task) error {
+	return m.planner.Run(ctx, &snapshot.NewReader().rollups, task)
+}
