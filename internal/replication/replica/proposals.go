@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
@@ -212,7 +213,7 @@ func (h *proposalHandler) answerAppliedBatch(g *group, p *proposal, recordedOmis
 func (h *proposalHandler) lookUpCompletenessRecord(g *group, p proposal, key row.BatchKey, recordedOmissions []int) {
 	var isComplete bool
 	h.runLookup(g, &p, func() (err error) {
-		isComplete, err = g.store.HasCompleteOmissions(key)
+		isComplete, err = g.store.Batches().HasCompleteOmissions(key)
 		return err
 	}, func() {
 		if isComplete {
@@ -316,14 +317,14 @@ func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey)
 			isPending = true
 		}
 	}
-	switch g.store.FindBatch(key, p.checkedThrough) {
-	case store.BatchApplied:
+	switch g.store.Batches().Find(key, p.checkedThrough) {
+	case dedup.Applied:
 		h.answerAppliedBatch(g, p, nil)
-	case store.BatchPartial:
+	case dedup.Partial:
 		h.lookUpOmittedRows(g, *p, key)
-	case store.BatchConflict:
+	case dedup.Conflict:
 		h.answer(g, p, Conflict, nil)
-	case store.BatchNeedsDisk:
+	case dedup.NeedsDisk:
 		h.lookUpBatch(g, *p, key)
 	default:
 		if !isPending {
@@ -337,16 +338,16 @@ func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey)
 
 // lookUpBatch searches the segments in the background, and then filters p again.
 func (h *proposalHandler) lookUpBatch(g *group, p proposal, key row.BatchKey) {
-	var state store.BatchState
+	var state dedup.State
 	h.runLookup(g, &p, func() (err error) {
-		state, p.checkedThrough, err = g.store.FindBatchOnDisk(key)
+		state, p.checkedThrough, err = g.store.Batches().FindOnDisk(key)
 		return err
 	}, func() {
-		if state == store.BatchApplied {
+		if state == dedup.Applied {
 			h.answerAppliedBatch(g, &p, nil)
 			return
 		}
-		p.isPartialOnDisk = state == store.BatchPartial
+		p.isPartialOnDisk = state == dedup.Partial
 		h.handleProposal(&p)
 	})
 }
@@ -361,13 +362,13 @@ func (h *proposalHandler) lookUpOmittedRows(g *group, p proposal, key row.BatchK
 		if header.IsJoined { // After any refusal its sender sends the rows unjoined.
 			ordinals = []int{0}
 		} else if err == nil {
-			ordinals, err = g.store.FindOmittedRows(key, rows, names)
+			ordinals, err = g.store.Batches().FindOmittedRows(key, rows, names)
 		}
 		if err == nil && len(ordinals) == 0 {
-			isCanceled, err = g.store.IsBatchCanceled(key)
+			isCanceled, err = g.store.Batches().IsCanceled(key)
 		}
 		if omissions := row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints; err == nil && len(ordinals) == 0 && len(omissions) > 0 {
-			recordedOmissions, err = g.store.FindOmissions(key, omissions)
+			recordedOmissions, err = g.store.Batches().FindOmissions(key, omissions)
 		}
 		return err
 	}, func() {
