@@ -51,7 +51,7 @@ func (l *batchLayers) PinSegments() dedup.Segments {
 // batchSegments implements dedup.Segments.
 type batchSegments struct{ reader *Reader }
 
-func (s batchSegments) Times() dedup.TimeIndex { return s.reader.snapshot.version.BatchTimes }
+func (s batchSegments) Times() dedup.TimeIndex { return s.reader.snapshot.state.Version.BatchTimes }
 
 func (s batchSegments) DurableIndex() topology.LogIndex { return s.reader.snapshot.DurableIndex() }
 

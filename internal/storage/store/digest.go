@@ -62,7 +62,7 @@ func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
 
 // ComputeDigest is Digest, and raises progressCount as it reads.
 func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint64) (Digest, error) {
-	if damage, err := s.store.versions.ReportMissingFiles(s.version); damage != nil || err != nil {
+	if damage, err := s.store.versions.ReportMissingFiles(s.state.Version); damage != nil || err != nil {
 		return Digest{}, cmp.Or(damage, err)
 	}
 	var digest Digest

@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -18,7 +19,7 @@ func TestLatestCacheServesSnapshotsInAnyOrder(t *testing.T) {
 	defer store.Close()
 	var snapshots []*Snapshot
 	for generation := range int64(4) { // Each generation overwrites the same timestamp.
-		fields := make([]row.NamedField, minCachedFields)
+		fields := make([]row.NamedField, latest.MinCachedFields)
 		for i := range fields {
 			fields[i] = row.NamedField{Name: fmt.Sprint("f", i), Value: row.IntValue(generation)}
 		}
@@ -37,8 +38,8 @@ func TestLatestCacheServesSnapshotsInAnyOrder(t *testing.T) {
 			}
 			return nil
 		})
-		if err != nil || count != minCachedFields {
-			t.Errorf("snapshot %d: %d fields have its value, expected %d; error %v", generation, count, minCachedFields, err)
+		if err != nil || count != latest.MinCachedFields {
+			t.Errorf("snapshot %d: %d fields have its value, expected %d; error %v", generation, count, latest.MinCachedFields, err)
 		}
 	}
 	for _, snapshot := range snapshots {

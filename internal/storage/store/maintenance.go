@@ -107,18 +107,18 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 	m.store.versions.HasDamagedRollups.Store(false)
 	snapshot := m.store.pinDurable()
 	var inputs []*manifest.Segment
-	if !snapshot.version.LacksTombstones {
-		inputs = plan(snapshot.version)
+	if !snapshot.state.Version.LacksTombstones {
+		inputs = plan(snapshot.state.Version)
 	}
-	task := m.planner.PlanBeforeMerge(snapshot.version, inputs, isIdle)
+	task := m.planner.PlanBeforeMerge(snapshot.state.Version, inputs, isIdle)
 	// A backlog of merges takes turns with the rollups, once those lack a segment that merges no further.
-	pending := snapshot.version.ListPendingSegments()
+	pending := snapshot.state.Version.ListPendingSegments()
 	if task == nil && (inputs == nil || m.hasMergedLast && len(pending) > 0 && m.policy.IsFull(pending[0])) {
 		nowSeconds := m.store.shared.options.Now().Unix()
 		if isIdle {
 			nowSeconds = rollups.NeverDue
 		}
-		task = m.planner.PlanAfterMerges(snapshot.version, nowSeconds)
+		task = m.planner.PlanAfterMerges(snapshot.state.Version, nowSeconds)
 	}
 	m.hasMergedLast = task == nil
 	ctx, endJob := m.store.shared.options.Queue.BeginJob(ctx)
@@ -128,14 +128,14 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 			err = fmt.Errorf("write rollups at log index %d: %w", snapshot.DurableIndex(), err)
 		}
 	} else if inputs != nil {
-		if err = m.runner.Run(ctx, snapshot.version, inputs, chooseEffort(inputs)); err != nil {
+		if err = m.runner.Run(ctx, snapshot.state.Version, inputs, chooseEffort(inputs)); err != nil {
 			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
 		}
 	}
 	if errors.Is(err, syscall.ENOSPC) && m.reclaimSpace(ctx, snapshot) {
 		err = nil
 	}
-	m.updateNeeds(snapshot.version)
+	m.updateNeeds(snapshot.state.Version)
 	snapshot.Release()
 	m.store.versions.ReleaseTombstones()
 	return task != nil || inputs != nil, errors.Join(err, m.store.versions.RemoveObsolete())
@@ -144,7 +144,7 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 // reclaimSpace follows a job that did not fit on the disk, and would otherwise be chosen again. It attempts one of the jobs that
 // lead to the removal of deleted or expired data, and reports whether that succeeded. After a failure it turns to the next.
 func (m *maintenance) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isDone bool) {
-	current := snapshot.version
+	current := snapshot.state.Version
 	if current.LacksTombstones || m.store.versions.RemoveObsolete() != nil {
 		return false
 	}
@@ -153,7 +153,7 @@ func (m *maintenance) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isD
 	for rank, stored := range current.Segments {
 		if merge.NeedsCleanup(current, stored, floors) {
 			jobs = append(jobs, func() error {
-				return m.runner.Run(ctx, snapshot.version, current.Segments[rank:rank+1], codec.Compact)
+				return m.runner.Run(ctx, snapshot.state.Version, current.Segments[rank:rank+1], codec.Compact)
 			})
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -31,7 +32,7 @@ func TestDashboardsEqualModel(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
 		requireNoError(t, err)
-		store.shared.tailWindowSpan = 50 * period
+		store.shared.windowOptions.TailSpan = 50 * period
 		expected, now, fieldPercent := newModel(), 20_000*segment.Day-100*period, []int{100, 70}[seed%2]
 		for index := uint64(1); index <= 700; index++ {
 			timestamp := now - random.Int64N(150)*period
@@ -64,11 +65,12 @@ func TestDashboardsEqualModel(t *testing.T) {
 			}
 			snapshot := store.Snapshot()
 			reader, first := snapshot.NewReader(), catalog.Selection{Fields: []row.FieldIndex{0}}
-			for _, entry := range snapshot.cache.windows.All() {
-				if entry.table != nil && len(snapshot.version.Segments) > 0 {
+			positions, _ := snapshot.cache.windows.Inspect()
+			for _, position := range positions {
+				if len(snapshot.state.Version.Segments) > 0 {
 					advancedCount++
-					if snapshot.listMemtablesFrom(entry.position) == nil {
-						t.Fatalf("seed %d, index %d: a flush left a window at %+v", seed, index, entry.position)
+					if snapshot.state.ListMemtablesFrom(position) == nil {
+						t.Fatalf("seed %d, index %d: a flush left a window at %+v", seed, index, position)
 					}
 				}
 			}
@@ -99,7 +101,7 @@ func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
 	store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
 	requireNoError(t, err)
 	defer store.Close()
-	store.shared.tailWindowSpan = span * 1e9
+	store.shared.windowOptions.TailSpan = span * 1e9
 	var tasks sync.WaitGroup
 	var isDone atomic.Bool
 	var checkCount atomic.Int64
@@ -150,7 +152,7 @@ func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
 		command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
 		for source := range 2 * sourceCount {
 			var fields []row.NamedField
-			for field := range minCachedFields {
+			for field := range latest.MinCachedFields {
 				fields = append(fields, row.NamedField{Name: fmt.Sprint("f", field), Value: row.IntValue(index)})
 			}
 			command = row.AppendNamedRow(command, makeSourceKey(fmt.Sprint("t", source/2)), index>>(source%2)*1e9, fields...)

@@ -7,6 +7,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/window"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
@@ -15,21 +16,26 @@ import (
 type Reader struct {
 	snapshot *Snapshot
 	layers   layers.Reader
-	rollups  rollups.Reader // It reads through layers.
+	// These read through layers.
+	rollups rollups.Reader
+	latest  latest.Reader
+	windows window.Reader
 
-	summarizer summarizer
-	latest     latestSearch
-	latestRow  latest.Row
-
+	summarizer       summarizer
 	prefixSummarizer summarizer
-	windowRows       []newWindowRow
-	windowResult     WindowResult
 }
 
 func (r *Reader) attach(s *Snapshot) {
 	r.snapshot = s
-	r.layers.Attach(layers.State{Version: s.version, Catalog: s.catalog, Memtables: s.memtables, Tombstones: s.tombstones})
+	r.layers.Attach(s.state)
 	r.rollups.Attach(&r.layers, s.floors, s.store.versions)
+	var latestCache *latest.Cache
+	var windowCache *window.Cache
+	if s.cache != nil {
+		latestCache, windowCache = &s.cache.latest, &s.cache.windows
+	}
+	r.latest.Attach(&r.layers, latestCache, s.floors.Readings)
+	r.windows.Attach(windowSource{r}, r.layers.State(), windowCache, s.floors.Readings)
 }
 
 // Read visits the selection's readings within times, field by field, in ascending chunks.
@@ -48,7 +54,8 @@ func (s *Shared) recycleReader(reader *Reader) {
 	hasReadLayers := reader.layers.HasReadLayers()
 	reader.snapshot = nil
 	reader.summarizer.visit = nil
-	reader.latest.dropRows()
+	reader.latest.Detach()
+	reader.windows.Detach()
 	reader.rollups.Detach()
 	reader.layers.Detach()
 	if !hasReadLayers || int64(reader.EstimateBytes()) <= s.Memory().LimitBytes(memory.Queries)/idleReaderDivisor {
@@ -64,3 +71,19 @@ func (r *Reader) EstimateBytes() int { return r.layers.EstimateBytes() }
 func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner *Scanner) error {
 	return r.rollups.Scan(selection, times, scanner)
 }
+
+// Latest visits, for each field of the selection that has one, the reading with the greatest timestamp within times.
+// The fields ascend by name. In that order the sources of one model share their names, whichever field arrived first.
+func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
+	visit func(field row.FieldIndex, timestamp int64, value row.Value) error,
+) error {
+	return r.latest.Visit(selection, times, visit)
+}
+
+// FindLatestRow returns what Latest visits. The result is valid until the reader's next call, and must not be modified.
+func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
+	return r.latest.FindRow(selection, times)
+}
+
+// PrefetchLatest announces that the call of FindLatestRow after the next will be for source.
+func (r *Reader) PrefetchLatest(source row.SourceID) { r.latest.Prefetch(source) }

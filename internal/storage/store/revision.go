@@ -22,7 +22,7 @@ type sealRecord struct {
 type Revision struct {
 	// Generation is unique among the stores of a Shared, and changes with a deletion or an install.
 	Generation uint64
-	position   searchPosition
+	position   memtable.Position
 	floors     Floors
 }
 
@@ -34,8 +34,7 @@ func (s *Store) recordSeal(table *memtable.Table) {
 
 // Revision returns the state of a snapshot from Store.Snapshot.
 func (s *Snapshot) Revision() Revision {
-	active := s.findActiveView()
-	return Revision{s.cache.id, searchPosition{active.Table.First, active.RowCount}, s.floors}
+	return Revision{s.cache.id, s.state.Position(), s.floors}
 }
 
 // BoundChanges returns a range outside which the snapshot has the same readings as that of an earlier revision.
@@ -48,12 +47,12 @@ func (s *Snapshot) BoundChanges(earlier Revision) row.TimeRange {
 	case current.Generation != earlier.Generation || current.floors != earlier.floors || earlier.position.IsAfter(current.position):
 		return row.AllTime
 	}
-	changed := s.findActiveView().Times
-	first := current.position.first
-	for i := len(s.seals) - 1; i >= 0 && first > earlier.position.first; i-- {
+	changed := s.state.ActiveView().Times
+	first := current.position.First
+	for i := len(s.seals) - 1; i >= 0 && first > earlier.position.First; i-- {
 		changed, first = segment.Union(changed, s.seals[i].times), s.seals[i].first
 	}
-	if first != earlier.position.first {
+	if first != earlier.position.First {
 		return row.AllTime
 	}
 	return changed

@@ -75,7 +75,7 @@ func TestLateReadingCostsOneBucket(t *testing.T) {
 	}
 	before := store.shared.Counters().RollupBytes
 	snapshot := store.pinDurable()
-	requireNoError(t, store.maintenance.runRollupJob(t.Context(), snapshot, store.maintenance.planner.PlanUpdate(snapshot.version.ListPendingSegments())))
+	requireNoError(t, store.maintenance.runRollupJob(t.Context(), snapshot, store.maintenance.planner.PlanUpdate(snapshot.state.Version.ListPendingSegments())))
 	snapshot.Release()
 	if written := store.shared.Counters().RollupBytes - before; written > 4000 {
 		t.Errorf("the update wrote %d of %d bytes of rollups, expected at most 4000", written, store.Stats().RollupBytes)
@@ -234,8 +234,8 @@ func TestRebuildDoesNotOmitFinalRollupsThatBecomeDamaged(t *testing.T) {
 		requireNoError(t, receiver.installFrom(sender.Store, receiver.applied+1))
 	}
 	snapshot := receiver.pinDurable()
-	_ = snapshot.version.Rollups.Finals[0].ReportCorruption(errors.New("checksum mismatch"))
-	err := receiver.maintenance.runRollupJob(t.Context(), snapshot, rollups.PlanRebuild(snapshot.version.Rollups.Invalid[0]))
+	_ = snapshot.state.Version.Rollups.Finals[0].ReportCorruption(errors.New("checksum mismatch"))
+	err := receiver.maintenance.runRollupJob(t.Context(), snapshot, rollups.PlanRebuild(snapshot.state.Version.Rollups.Invalid[0]))
 	snapshot.Release()
 	requireNoError(t, errors.Join(receiver.installRollupsFrom(sender.Store, 0), receiver.mergeAll()))
 	sender.expected.requireEqual(t, receiver.Store)

@@ -49,7 +49,7 @@ func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
 	}
 	for s.HasRollupsAfter(applied.Index) {
 		snapshot := s.pinDurable()
-		stored := snapshot.version.SelectFinalsAfter(applied.Index)[0]
+		stored := snapshot.state.Version.SelectFinalsAfter(applied.Index)[0]
 		err := s.maintenance.runRollupJob(ctx, snapshot, rollups.PlanTruncation(stored))
 		snapshot.Release()
 		if errors.Is(err, ErrCorruption) || errors.Is(err, ErrSplitsRollup) {
@@ -87,7 +87,7 @@ func (s *Store) moveFinalsToQuarantine(index topology.LogIndex) error {
 		return err
 	}
 	var names []string
-	for _, stored := range snapshot.version.SelectFinalsAfter(index) {
+	for _, stored := range snapshot.state.Version.SelectFinalsAfter(index) {
 		if name := manifest.FormatRollupName(stored.Number); slices.Contains(existing, name) {
 			names = append(names, name)
 		}
@@ -107,7 +107,7 @@ func (s *Store) quarantineFinalsAfter(index topology.LogIndex) error {
 	if err := s.directory.FileSystem.MkdirAll(directory); err != nil {
 		return err
 	}
-	for _, stored := range snapshot.version.SelectFinalsAfter(index) {
+	for _, stored := range snapshot.state.Version.SelectFinalsAfter(index) {
 		content, err := vfs.ReadFile(s.directory.FileSystem, stored.Path())
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 			_ = stored.ReportCorruption(err) // The rewrite then drops it.

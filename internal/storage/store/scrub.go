@@ -39,14 +39,14 @@ func (s *Store) Scrub(maxBytes int64) error {
 		state.listingTime = now // Open has compared the names.
 	} else if now.Sub(state.listingTime).Abs() >= listingInterval {
 		state.listingTime = now
-		if _, err := s.versions.ReportMissingFiles(snapshot.version); err != nil {
+		if _, err := s.versions.ReportMissingFiles(snapshot.state.Version); err != nil {
 			return err
 		}
 	}
-	buffer := make([]byte, max(0, min(maxBytes, scrubReadBytes, snapshot.version.SizeBytes+snapshot.version.RollupBytes)))
+	buffer := make([]byte, max(0, min(maxBytes, scrubReadBytes, snapshot.state.Version.SizeBytes+snapshot.state.Version.RollupBytes)))
 	for maxBytes > 0 {
 		var next *manifest.StoredFile
-		for _, stored := range snapshot.version.Files {
+		for _, stored := range snapshot.state.Version.Files {
 			if stored.Number >= state.number && !stored.Damaged() && (next == nil || stored.Number < next.Number) {
 				next = stored
 			}
@@ -79,7 +79,7 @@ func (s *Store) VerifyFiles(ctx context.Context) error {
 	snapshot := s.pinDurable()
 	defer snapshot.Release()
 	buffer := make([]byte, scrubReadBytes)
-	for _, stored := range snapshot.version.Files {
+	for _, stored := range snapshot.state.Version.Files {
 		for offset := int64(0); offset < stored.Size && !stored.Damaged(); {
 			size, err := s.versions.VerifyRange(stored, buffer, offset)
 			if err = errors.Join(err, ctx.Err()); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/window"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
@@ -60,10 +61,9 @@ type Counters struct{ FlushBytes, CompactionBytes, RollupBytes, TransferBytes, M
 
 // Shared holds what the stores of one node have in common. It is safe for concurrent use.
 type Shared struct {
-	options SharedOptions
-	cache   *segment.Cache
-	// maxWindowSpan is the longest range that a window holds. tailWindowSpan is what it holds of a longer, growing bucket.
-	maxWindowSpan, tailWindowSpan     int64
+	options                           SharedOptions
+	cache                             *segment.Cache
+	windowOptions                     window.Options
 	recent                            *dedup.RecentTable
 	selectors                         selectorCompiler
 	catalogBytes, freeingCatalogCount atomic.Int64
@@ -135,7 +135,7 @@ func NewShared(options SharedOptions) *Shared {
 	shared := &Shared{
 		options:       options,
 		cache:         segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, DefaultMaxOpenFiles)),
-		maxWindowSpan: defaultMaxWindowSpan, tailWindowSpan: defaultTailWindowSpan,
+		windowOptions: window.NewOptions(options.Memory, options.Now),
 	}
 	shared.recent = dedup.NewRecentTable(options.Now, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)
 	return shared

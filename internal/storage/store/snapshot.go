@@ -6,22 +6,16 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
-	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
 // Snapshot is the state of a store at one log index. It is safe for concurrent use.
-//
-// Its layers are the segments and then the memtables. A layer's rank is its index in that order, and for
-// equal series and timestamps the greater rank wins.
 type Snapshot struct {
 	store        *Store
-	version      *manifest.Version
-	catalog      *catalog.Catalog
-	memtables    []memtable.View
-	tombstones   []*segment.Tombstone // The pending ones of all layers, in log order.
+	state        layers.State
 	floors       Floors
 	loggedFloors Floors
 	directions   Directions
@@ -46,7 +40,7 @@ func (s *Store) Snapshot() *Snapshot {
 	if s.cache == nil {
 		s.cache = newCacheGeneration(s.shared)
 	}
-	snapshot.cache, snapshot.seals, snapshot.memtables = s.cache, s.seals, snapshot.memtableArray[:0]
+	snapshot.cache, snapshot.seals, snapshot.state.Memtables = s.cache, s.seals, snapshot.memtableArray[:0]
 	snapshot.definitionStep = s.definitionStep
 	for _, table := range s.frozen {
 		snapshot.addMemtable(table)
@@ -65,7 +59,7 @@ func (s *Store) pinDurable() *Snapshot {
 		for _, tombstone := range table.Tombstones {
 			// After a repair, the segments can end within a memtable, and define series that follow its earlier drops.
 			if tombstone.Index > s.versions.Current().Durable.Index && len(tombstone.Dropped) > 0 {
-				snapshot.catalog = tombstone.PreviousCatalog
+				snapshot.state.Catalog = tombstone.PreviousCatalog
 				return snapshot
 			}
 		}
@@ -78,52 +72,23 @@ func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
 	s.snapshotCount++
 	// A received segment can lack data below a floor that this replica has not applied yet.
 	return &Snapshot{
-		store: s, version: s.versions.PinCurrent(), catalog: s.catalog.Load(), tombstones: s.versions.Current().Tombstones, directions: s.directions,
-		floors: Floors(floors.Raise(s.versions.Current().PurgedFloors)), loggedFloors: Floors(floors),
+		store: s, state: layers.State{Version: s.versions.PinCurrent(), Catalog: s.catalog.Load(), Tombstones: s.versions.Current().Tombstones},
+		directions: s.directions,
+		floors:     Floors(floors.Raise(s.versions.Current().PurgedFloors)), loggedFloors: Floors(floors),
 	}
 }
 
 func (s *Snapshot) addMemtable(table *memtable.Table) {
-	s.memtables = append(s.memtables, table.View())
+	s.state.Memtables = append(s.state.Memtables, table.View())
 	for _, tombstone := range table.Tombstones {
-		if tombstone.Index > s.version.Durable.Index {
-			s.tombstones = append(slices.Clip(s.tombstones), tombstone.Tombstone)
+		if tombstone.Index > s.state.Version.Durable.Index {
+			s.state.Tombstones = append(slices.Clip(s.state.Tombstones), tombstone.Tombstone)
 		}
 	}
-}
-
-// findActiveView requires a snapshot with memtables.
-func (s *Snapshot) findActiveView() *memtable.View { return &s.memtables[len(s.memtables)-1] }
-
-// locateSource returns the position of the source's newest row in the active memtable. Snapshots that differ
-// only in other sources have the same one, so they can share cached state in any order.
-func (s *Snapshot) locateSource(source row.SourceID) searchPosition {
-	active := s.findActiveView()
-	return searchPosition{first: active.Table.First, rowCount: active.FindNewestRow(source)}
-}
-
-// findNewestTimestamp returns an upper bound on the timestamps of all readings.
-func (s *Snapshot) findNewestTimestamp() int64 {
-	newest := s.version.NewestTimestamp
-	for i := range s.memtables {
-		newest = max(newest, s.memtables[i].Times.Max)
-	}
-	return newest
-}
-
-// isRecent reports whether a memtable or the newest segment overlaps times.
-func (s *Snapshot) isRecent(times row.TimeRange) bool {
-	for i := range s.memtables {
-		if s.memtables[i].Times.Overlaps(times) {
-			return true
-		}
-	}
-	segments := s.version.Segments
-	return len(segments) > 0 && segments[len(segments)-1].Times.Overlaps(times)
 }
 
 // Catalog returns the shard's catalog. It may define series that have no readings in the snapshot; see FindLaterSeries.
-func (s *Snapshot) Catalog() *catalog.Catalog { return s.catalog }
+func (s *Snapshot) Catalog() *catalog.Catalog { return s.state.Catalog }
 
 // Floors returns the retention floors. Reads hide everything below them.
 func (s *Snapshot) Floors() Floors { return s.floors }
@@ -132,20 +97,20 @@ func (s *Snapshot) Floors() Floors { return s.floors }
 func (s *Snapshot) LoggedFloors() Floors { return s.loggedFloors }
 
 // DurableIndex returns the index through which the snapshot's segments cover the log.
-func (s *Snapshot) DurableIndex() topology.LogIndex { return s.version.Durable.Index }
+func (s *Snapshot) DurableIndex() topology.LogIndex { return s.state.Version.Durable.Index }
 
 // MinReadableIndex returns the least log index at which the snapshot can be read. A received segment may
 // already lack what a later deletion or retention floor hides. Until the replica has reached that entry, its
 // state is that of no prefix of the log.
-func (s *Snapshot) MinReadableIndex() topology.LogIndex { return s.version.PurgedIndex }
+func (s *Snapshot) MinReadableIndex() topology.LogIndex { return s.state.Version.PurgedIndex }
 
 // PinSegments returns the snapshot's segments, by ascending first index. Installing them in that order gives
 // the state at the last one's last index. The caller must release each.
 func (s *Snapshot) PinSegments() []*PinnedSegment {
 	s.store.mutex.Lock()
 	defer s.store.mutex.Unlock()
-	pinned := make([]*PinnedSegment, len(s.version.Segments))
-	for rank, stored := range manifest.SortByFirst(s.version.Segments) {
+	pinned := make([]*PinnedSegment, len(s.state.Version.Segments))
+	for rank, stored := range manifest.SortByFirst(s.state.Version.Segments) {
 		pinned[rank] = s.store.pinSegment(stored)
 	}
 	return pinned
@@ -155,8 +120,8 @@ func (s *Snapshot) PinSegments() []*PinnedSegment {
 // segments. The caller must release each.
 func (s *Snapshot) PinRollups() ([]*PinnedSegment, error) {
 	// The list precedes the check, because a file can become damaged at any moment.
-	intact := slices.DeleteFunc(slices.Clone(s.version.Rollups.Finals), (*manifest.Rollup).Damaged)
-	if timestamp, isMissing := s.version.FindMissingFinal(); isMissing {
+	intact := slices.DeleteFunc(slices.Clone(s.state.Version.Rollups.Finals), (*manifest.Rollup).Damaged)
+	if timestamp, isMissing := s.state.Version.FindMissingFinal(); isMissing {
 		return nil, s.store.directory.ReportMissingRollups(timestamp)
 	}
 	s.store.mutex.Lock()
@@ -192,7 +157,7 @@ func (s *Snapshot) Release() {
 	s.store.mutex.Lock()
 	defer s.store.mutex.Unlock()
 	s.store.snapshotCount--
-	s.store.versions.ReleaseVersion(s.version)
+	s.store.versions.ReleaseVersion(s.state.Version)
 }
 
 // HasSnapshots reports whether a snapshot has not been released yet. Close would make its reads fail.
@@ -217,8 +182,8 @@ func (s *Snapshot) AppendFlushedMemtables(dst []FlushedMemtable) []FlushedMemtab
 	if len(s.store.frozen) > 0 {
 		oldest = s.store.frozen[0]
 	}
-	for i := range s.memtables {
-		if table := s.memtables[i].Table; table.First < oldest.First {
+	for i := range s.state.Memtables {
+		if table := s.state.Memtables[i].Table; table.First < oldest.First {
 			dst = append(dst, FlushedMemtable{s.store, table.First, table.SizeBytes})
 		}
 	}

@@ -67,14 +67,14 @@ func runWriteStages(b *testing.B, shared *Shared, memtables [][][]byte, times *s
 		measureTime(total, func() { requireNoError(b, work(snapshot)) })
 	}
 	runStage(&times.merge, func(snapshot *Snapshot) error {
-		return store.maintenance.runner.Run(b.Context(), snapshot.version, snapshot.version.Segments[1:], codec.Fast)
+		return store.maintenance.runner.Run(b.Context(), snapshot.state.Version, snapshot.state.Version.Segments[1:], codec.Fast)
 	})
 	reportSize("merge-B")
 	runStage(&times.rollup, func(snapshot *Snapshot) error {
-		return store.maintenance.runRollupJob(b.Context(), snapshot, store.maintenance.planner.PlanUpdate(snapshot.version.ListPendingSegments()))
+		return store.maintenance.runRollupJob(b.Context(), snapshot, store.maintenance.planner.PlanUpdate(snapshot.state.Version.ListPendingSegments()))
 	})
 	runStage(&times.dense, func(snapshot *Snapshot) error {
-		return store.maintenance.runner.Run(b.Context(), snapshot.version, snapshot.version.Segments, codec.Compact)
+		return store.maintenance.runner.Run(b.Context(), snapshot.state.Version, snapshot.state.Version.Segments, codec.Compact)
 	})
 	reportSize("dense-B")
 	return readingCount

@@ -16,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -158,7 +159,7 @@ func TestCachesKeepOlderSnapshotsExact(t *testing.T) {
 	var snapshots []*Snapshot
 	for timestamp := range int64(2) {
 		var readings []testReading
-		for field := range minCachedFields {
+		for field := range latest.MinCachedFields {
 			readings = append(readings, testReading{testSeries{"t0", fmt.Sprint("f", field)}, timestamp, row.IntValue(timestamp)})
 		}
 		store.write(row.BatchHeader{}, readings...)

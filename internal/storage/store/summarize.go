@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/window"
 )
 
 // Summarize visits, field by field and in ascending order, the non-empty buckets of the selection's numeric
@@ -140,4 +141,46 @@ func (s *summarizer) addReadings(timestamps []int64, values *codec.Column, start
 		start += count
 	}
 	return nil
+}
+
+// SummarizeWindow answers query from the window cache, or returns nil if that does not suit it. The result is valid until the reader's next call.
+func (r *Reader) SummarizeWindow(query *WindowQuery) (*WindowResult, error) {
+	return r.windows.Summarize(query)
+}
+
+// summarizeWindow sends one field's summaries within times to output through the window cache, if that is possible.
+func (r *Reader) summarizeWindow(selection catalog.Selection, times row.TimeRange, output *summarizer) (isServed bool, err error) {
+	query := WindowQuery{Selections: []catalog.Selection{selection}, Times: times, LocateBucket: func(timestamp int64) row.TimeRange {
+		if output.step == 0 {
+			return row.AllTime
+		}
+		return segment.LocateBucket(timestamp, output.step)
+	}}
+	result, err := r.windows.SummarizeSingleSeries(&query)
+	if result == nil {
+		return false, err
+	}
+	for i := 0; i < len(result.Summaries) && err == nil; i++ {
+		if result.Summaries[i].Count > 0 {
+			_, err = output.addSummary(&result.Summaries[i])
+		}
+	}
+	return true, err
+}
+
+// WindowQuery is the argument of Reader.SummarizeWindow.
+type WindowQuery = window.Query
+
+// WindowResult is the result of Reader.SummarizeWindow.
+type WindowResult = window.Result
+
+// windowSource implements window.Source.
+type windowSource struct{ *Reader }
+
+// SummarizeSeries reads one series from the layers. times must not start below the readings floor.
+func (r windowSource) SummarizeSeries(selection catalog.Selection, times row.TimeRange) (rollup.Summary, error) {
+	output := &r.prefixSummarizer
+	output.reset(times.Min, 0, nil)
+	err := r.Scan(selection, times, &output.scanner)
+	return output.summary, err
 }

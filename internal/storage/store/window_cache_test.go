@@ -31,8 +31,8 @@ func TestSlidingWindowsEqualReplay(t *testing.T) {
 		for range 80 {
 			m := s.members[random.IntN(len(s.members))]
 			s.runStep(m)
-			m.shared.maxWindowSpan = 1 << 58
-			m.shared.tailWindowSpan = span / 2
+			m.shared.windowOptions.MaxSpan = 1 << 58
+			m.shared.windowOptions.TailSpan = span / 2
 			snapshot := m.Snapshot()
 			if m.applied >= snapshot.MinReadableIndex() {
 				if err := s.checkWindows(snapshot, m.applied, span); err != nil {
@@ -88,14 +88,8 @@ func (s *scenario) checkWindows(snapshot *Snapshot, index topology.LogIndex, spa
 }
 
 func countWindows(snapshot *Snapshot) (filledCount, rejectedCount int) {
-	for _, entry := range snapshot.cache.windows.All() {
-		if entry.table != nil {
-			filledCount++
-		} else if !entry.refusedAt.IsZero() {
-			rejectedCount++
-		}
-	}
-	return filledCount, rejectedCount
+	positions, rejectedCount := snapshot.cache.windows.Inspect()
+	return len(positions), rejectedCount
 }
 
 func TestWindowAheadOfSnapshotNeedsConsent(t *testing.T) {

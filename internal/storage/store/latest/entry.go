@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 )
 
@@ -36,7 +37,7 @@ type Row struct {
 	Names      catalog.NameList // Empty if it has not been looked up.
 	Timestamps []int64
 	Values     codec.Column
-	// NewerFields lists the fields that Cache.CopyRow left at KindAbsent.
+	// NewerFields lists the fields that Cache.copyRow left at KindAbsent.
 	NewerFields []row.FieldIndex
 }
 
@@ -56,8 +57,8 @@ func (r *Row) AddReading(field row.FieldIndex, timestamp int64, value row.Value)
 	r.Values.Append(value)
 }
 
-// AppendNameOrder appends the indexes of selection.Fields in the order of their names.
-func AppendNameOrder(dst []row.FieldIndex, index *catalog.Catalog, selection catalog.Selection) []row.FieldIndex {
+// appendNameOrder appends the indexes of selection.Fields in the order of their names.
+func appendNameOrder(dst []row.FieldIndex, index *catalog.Catalog, selection catalog.Selection) []row.FieldIndex {
 	start := len(dst)
 	dst = append(dst, catalog.ListFields(len(selection.Fields))...)
 	slices.SortFunc(dst[start:], func(left, right row.FieldIndex) int {
@@ -67,10 +68,10 @@ func AppendNameOrder(dst []row.FieldIndex, index *catalog.Catalog, selection cat
 }
 
 // entry is the cached state of one source.
-type entry[Position any] struct {
+type entry struct {
 	mutex sync.Mutex
 	// The entry reflects all rows through position and none after limit. They differ only after an incomplete update.
-	position, limit Position
+	position, limit memtable.Position
 	floor           int64 // A retention entry raises it without changing position.
 	Readings
 	// subset lists the fields that Readings is right for, in ascending order. If it is nil, those are all
@@ -83,27 +84,27 @@ type entry[Position any] struct {
 	idleFlushCount uint8
 }
 
-func (e *entry[Position]) countFields() int { return len(e.Timestamps) }
+func (e *entry) countFields() int { return len(e.Timestamps) }
 
-func (e *entry[Position]) estimateBytes() int64 {
+func (e *entry) estimateBytes() int64 {
 	return int64(fieldBytes*e.countFields() + cap(e.Values.Text) + 4*cap(e.subset))
 }
 
 // applyNewRows applies the source's rows after the entry's position, in place. If it reports false, it may have applied some of them.
-func (e *entry[Position]) applyNewRows(snapshot Snapshot[Position], source row.SourceID) bool {
+func (e *entry) applyNewRows(reader *Reader, source row.SourceID) bool {
 	if e.wasDense { // A row with every field supersedes the older ones.
-		rows, isListed := snapshot.ListRows(source, e.position, true)
+		rows, isListed := reader.listRows(source, e.position, true)
 		isApplied, areDense := e.applyRows(rows)
 		if isListed && isApplied && areDense {
 			return true
 		}
 	}
-	rows, isListed := snapshot.ListRows(source, e.position, false)
+	rows, isListed := reader.listRows(source, e.position, false)
 	isApplied, _ := e.applyRows(rows)
 	return isListed && isApplied
 }
 
-func (e *entry[Position]) applyRows(rows []row.Row) (isApplied, areDense bool) {
+func (e *entry) applyRows(rows []row.Row) (isApplied, areDense bool) {
 	areDense = true
 	for _, encoded := range rows {
 		if len(e.Values.Text) > maxOverwrittenTextBytes {
@@ -141,7 +142,7 @@ func (r *Readings) applyRow(encoded row.Row) (isDense bool) {
 }
 
 // allocateArrays moves the arrays that have an element per field to one block of memory, which a query loads as a whole.
-func (e *entry[Position]) allocateArrays(capacity int) {
+func (e *entry) allocateArrays(capacity int) {
 	words := make([]uint64, (fieldBytes*capacity+7)/8)
 	rest := unsafe.Pointer(&words[2*capacity])
 	e.Timestamps = append(unsafe.Slice((*int64)(unsafe.Pointer(&words[0])), capacity)[:0], e.Timestamps...)
@@ -151,7 +152,7 @@ func (e *entry[Position]) allocateArrays(capacity int) {
 }
 
 // prefetchArrays requires the mutex.
-func (e *entry[Position]) prefetchArrays() {
+func (e *entry) prefetchArrays() {
 	if len(e.sortedFields) > 0 {
 		prefetch.Bytes(unsafe.Pointer(unsafe.SliceData(e.Timestamps)), min(fieldBytes*cap(e.Timestamps), maxPrefetchedBytes))
 		prefetch.Bytes(unsafe.Pointer(unsafe.StringData(string(e.names))), min(len(e.names), maxPrefetchedBytes))
@@ -159,7 +160,7 @@ func (e *entry[Position]) prefetchArrays() {
 }
 
 // tracksFields reports whether the entry needs only new rows to answer for fields, of a source that now has fieldCount.
-func (e *entry[Position]) tracksFields(fields []row.FieldIndex, fieldCount int) bool {
+func (e *entry) tracksFields(fields []row.FieldIndex, fieldCount int) bool {
 	if e.subset == nil {
 		return fieldCount <= len(e.sortedFields)
 	}
@@ -170,16 +171,16 @@ func (e *entry[Position]) tracksFields(fields []row.FieldIndex, fieldCount int) 
 }
 
 // searchLayers updates the entry from any layers, and makes it track selection.
-func (e *entry[Position]) searchLayers(snapshot Snapshot[Position], selection catalog.Selection, fieldCount int) error {
+func (e *entry) searchLayers(reader *Reader, selection catalog.Selection, fieldCount int) error {
 	subset := e.subset
 	isComplete := subset == nil && len(e.sortedFields) > 0
 	if !isComplete && !e.tracksFields(selection.Fields, fieldCount) { // The added fields need all layers.
-		var start Position
+		var start memtable.Position
 		e.position = start
 		e.Timestamps = e.Timestamps[:0]
 		e.Values.Reset()
 		subset = slices.Compact(slices.Sorted(slices.Values(slices.Concat(subset, selection.Fields))))
-		if IsWide(catalog.Selection{Fields: subset}, fieldCount) {
+		if isWideSelection(catalog.Selection{Fields: subset}, fieldCount) {
 			subset = nil
 		}
 	}
@@ -188,25 +189,25 @@ func (e *entry[Position]) searchLayers(snapshot Snapshot[Position], selection ca
 		selection.Fields = catalog.ListFields(fieldCount)
 	}
 	e.extendArrays(fieldCount)
-	if err := snapshot.SearchLayers(selection, e.position, &e.Readings); err != nil {
+	if err := reader.updateReadings(selection, e.position, &e.Readings); err != nil {
 		return err
 	}
 	e.subset = subset
 	if len(selection.Fields) > len(e.sortedFields) {
-		index := snapshot.Catalog()
-		e.sortedFields = AppendNameOrder(e.sortedFields[:0], index, selection)
+		index := reader.state.Catalog
+		e.sortedFields = appendNameOrder(e.sortedFields[:0], index, selection)
 		for rank, position := range e.sortedFields {
 			e.sortedFields[rank] = selection.Fields[position]
 		}
 		e.namesHandle = unique.Make(index.ListNames(selection.Source, e.sortedFields))
 		e.names = e.namesHandle.Value()
 	}
-	e.floor = snapshot.ReadingsFloor()
+	e.floor = reader.readingsFloor
 	return nil
 }
 
 // extendArrays adds absent readings up to fieldCount.
-func (e *entry[Position]) extendArrays(fieldCount int) {
+func (e *entry) extendArrays(fieldCount int) {
 	if fieldCount >= cap(e.Timestamps) {
 		e.allocateArrays(fieldCount + 1) // Row.ScatterNumbers uses one more element.
 	}
@@ -216,7 +217,7 @@ func (e *entry[Position]) extendArrays(fieldCount int) {
 	}
 }
 
-func (e *entry[Position]) copyReadings(dst *Row, fields []row.FieldIndex, times row.TimeRange) {
+func (e *entry) copyReadings(dst *Row, fields []row.FieldIndex, times row.TimeRange) {
 	if len(fields) == len(e.sortedFields) {
 		isCopied := e.copyCompleteRow(dst, times)
 		if isCopied {
@@ -241,7 +242,7 @@ func (e *entry[Position]) copyReadings(dst *Row, fields []row.FieldIndex, times 
 }
 
 // copyCompleteRow fills the empty dst, unless a field lacks a reading within times.
-func (e *entry[Position]) copyCompleteRow(dst *Row, times row.TimeRange) bool {
+func (e *entry) copyCompleteRow(dst *Row, times row.TimeRange) bool {
 	count := len(e.sortedFields)
 	timestamps := slices.Grow(dst.Timestamps, count)[:count]
 	kinds := slices.Grow(dst.Values.Kinds, count)[:count]

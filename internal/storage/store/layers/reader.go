@@ -14,16 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/blockcache"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
-	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
-
-// State lists the layers of a store at one log index: the segments of Version, and then Memtables.
-type State struct {
-	Version    *manifest.Version
-	Catalog    *catalog.Catalog
-	Memtables  []memtable.View
-	Tombstones []*segment.Tombstone // The pending ones of all layers, in log order.
-}
 
 // Reader reads the layers on one goroutine, one source at a time. Its zero value is ready for Attach.
 type Reader struct {

@@ -163,3 +163,15 @@ func isDeleted(tombstones []Tombstone, number uint32, source row.SourceID, field
 func (v *View) HidesValue(number uint32, source row.SourceID, field row.FieldIndex, timestamp int64) bool {
 	return isDeleted(v.Tombstones, number, source, field, timestamp)
 }
+
+// Position is the log position after the first RowCount rows of the table that starts at log index First. The zero value
+// is the start of the log.
+type Position struct {
+	First    topology.LogIndex
+	RowCount uint32
+}
+
+// IsAfter reports whether p follows other in the log.
+func (p Position) IsAfter(other Position) bool {
+	return p.First > other.First || p.First == other.First && p.RowCount > other.RowCount
+}

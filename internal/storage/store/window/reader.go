@@ -1,4 +1,4 @@
-package store
+package window
 
 import (
 	"errors"
@@ -8,21 +8,21 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
-	"github.com/juniper-grid/sensorlog/internal/storage/store/window"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/cache"
 )
 
 const (
-	defaultMaxWindowSpan  = int64(75 * time.Minute)
-	defaultTailWindowSpan = int64(5 * time.Minute)
 	// maxWindowTimestamp bounds the magnitude of a cached range's start, so that adding a span cannot overflow.
 	maxWindowTimestamp = 1 << 61
 	// maxWindowFields bounds the selected fields of one source, each of which costs a search of every new row.
 	maxWindowFields = 4
-	// maxWindowSummaries bounds the buckets of all groups in a WindowResult.
+	// maxWindowSummaries bounds the buckets of all groups in a Result.
 	maxWindowSummaries = 1 << 14
 	// maxWindowIdleTime is how long flushes keep an unused window current, and how long a refused one is not built again.
 	maxWindowIdleTime = 2 * time.Minute
@@ -30,8 +30,8 @@ const (
 	windowSampleCount = 9
 )
 
-// WindowQuery asks for the buckets of some groups of series over a recent range, as a dashboard does repeatedly.
-type WindowQuery struct {
+// Query asks for the buckets of some groups of series over a recent range, as a dashboard does repeatedly.
+type Query struct {
 	// Key identifies the selectors and the grouping. Queries with one Key share a window.
 	Key        string
 	Selections []catalog.Selection
@@ -44,29 +44,29 @@ type WindowQuery struct {
 	AcceptsLaterState bool
 }
 
-// WindowResult holds the summary of group g in the bucket b at Summaries[b*GroupCount+g]. The buckets ascend, and may be empty.
-type WindowResult struct {
+// Result holds the summary of group g in the bucket b at Summaries[b*GroupCount+g]. The buckets ascend, and may be empty.
+type Result struct {
 	GroupCount int
-	GroupNames []string // Nil without WindowQuery.AppendGroup. It must not be modified.
+	GroupNames []string // Nil without Query.AppendGroup. It must not be modified.
 	Summaries  []rollup.Summary
 }
 
 type windowKey struct {
 	query  string
-	series segment.SeriesID // Of a window for Reader.Summarize.
+	series segment.SeriesID // Of a window for SummarizeSingleSeries.
 }
 
-// windowEntry is a cached window.Table. The next query adds the rows after its position.
+// windowEntry is a cached Table. The next query adds the rows after its position.
 type windowEntry struct {
 	mutex sync.Mutex
-	table *window.Table // Nil if it was refused or is not built yet.
+	table *Table // Nil if it was refused or is not built yet.
 	// series has the table's series. Those of one source are consecutive.
 	series     []segment.SeriesID
 	groupCount int
 	groupNames []string
-	position   searchPosition
+	position   memtable.Position
 	// selectedPosition is that of the last query that checked series. A flush advances only position, and adds no new series.
-	selectedPosition searchPosition
+	selectedPosition memtable.Position
 	// lag is the greatest distance so far from the live edge back to what a query needed.
 	lag                int64
 	lastUse, refusedAt time.Time
@@ -102,42 +102,56 @@ func isAlignedTimestamp(timestamp int64) bool {
 	return timestamp-rollup.BucketStart(timestamp, segment.TenMinutes) <= int64(time.Millisecond)
 }
 
-// SummarizeWindow answers query from the window cache, or returns nil if that does not suit it. The result is valid until the reader's next call.
-func (r *Reader) SummarizeWindow(query *WindowQuery) (*WindowResult, error) {
+// Source reads the series of a snapshot without windows.
+type Source interface {
+	// Read visits the selection's readings within times, field by field, in ascending chunks.
+	Read(selection catalog.Selection, times row.TimeRange, visit func(row.FieldIndex, []int64, *codec.Column) error) error
+	// Latest visits each selected field's reading with the greatest timestamp within times.
+	Latest(selection catalog.Selection, times row.TimeRange, visit func(row.FieldIndex, int64, row.Value) error) error
+	// SummarizeSeries returns the summary of one series within times.
+	SummarizeSeries(selection catalog.Selection, times row.TimeRange) (rollup.Summary, error)
+}
+
+// Reader answers queries on one snapshot from its store's windows, on one goroutine. Its zero value is ready for Attach.
+type Reader struct {
+	source        Source
+	state         *layers.State
+	cache         *Cache
+	readingsFloor int64
+	rows          []newWindowRow
+	result        Result
+}
+
+// Attach makes a new or detached reader use the windows of cache, which is nil if state has no memtables. source reads state.
+func (r *Reader) Attach(source Source, state *layers.State, cache *Cache, readingsFloor int64) {
+	r.source, r.state, r.cache, r.readingsFloor = source, state, cache, readingsFloor
+}
+
+// Detach drops the reference to the cache, and keeps the buffers.
+func (r *Reader) Detach() { r.cache = nil }
+
+// Summarize answers query from the window cache, or returns nil if that does not suit it. The result is valid until the reader's next call.
+func (r *Reader) Summarize(query *Query) (*Result, error) {
 	return r.summarizeThroughWindow(windowKey{query: query.Key}, query)
 }
 
-// summarizeWindow sends one field's summaries within times to output through the window cache, if that is possible.
-func (r *Reader) summarizeWindow(selection catalog.Selection, times row.TimeRange, output *summarizer) (isServed bool, err error) {
-	query := WindowQuery{Selections: []catalog.Selection{selection}, Times: times, LocateBucket: func(timestamp int64) row.TimeRange {
-		if output.step == 0 {
-			return row.AllTime
-		}
-		return segment.LocateBucket(timestamp, output.step)
-	}}
-	result, err := r.summarizeThroughWindow(windowKey{series: segment.MakeSeriesID(selection.Source, selection.Fields[0])}, &query)
-	if result == nil {
-		return false, err
-	}
-	for i := 0; i < len(result.Summaries) && err == nil; i++ {
-		if result.Summaries[i].Count > 0 {
-			_, err = output.addSummary(&result.Summaries[i])
-		}
-	}
-	return true, err
+// SummarizeSingleSeries is Summarize for a query of one series, whose ID identifies the window instead of query.Key.
+func (r *Reader) SummarizeSingleSeries(query *Query) (*Result, error) {
+	selection := query.Selections[0]
+	return r.summarizeThroughWindow(windowKey{series: segment.MakeSeriesID(selection.Source, selection.Fields[0])}, query)
 }
 
 // suitsWindow makes the checks that need no entry.
-func (s *Snapshot) suitsWindow(query *WindowQuery) bool {
+func (r *Reader) suitsWindow(query *Query) bool {
 	times := query.Times
-	if s.cache == nil || times.Min > times.Max || times.Min < max(s.floors.Readings, -maxWindowTimestamp) || times.Min > maxWindowTimestamp {
+	if r.cache == nil || times.Min > times.Max || times.Min < max(r.readingsFloor, -maxWindowTimestamp) || times.Min > maxWindowTimestamp {
 		return false
 	}
-	reach := times.Min + s.store.shared.maxWindowSpan
+	reach := times.Min + r.cache.options.MaxSpan
 	if isAlignedTimestamp(times.Min) {
 		reach = max(reach, query.LocateBucket(times.Min).Max)
 	}
-	if !s.isRecent(row.TimeRange{Min: times.Min, Max: min(times.Max, reach)}) {
+	if !r.state.IsRecent(row.TimeRange{Min: times.Min, Max: min(times.Max, reach)}) {
 		return false
 	}
 	seriesCount := 0
@@ -147,14 +161,14 @@ func (s *Snapshot) suitsWindow(query *WindowQuery) bool {
 		}
 		seriesCount += len(selection.Fields)
 	}
-	return seriesCount > 0 && seriesCount <= window.MaxSeries
+	return seriesCount > 0 && seriesCount <= MaxSeries
 }
 
-func (r *Reader) summarizeThroughWindow(key windowKey, query *WindowQuery) (*WindowResult, error) {
-	if !r.snapshot.suitsWindow(query) {
+func (r *Reader) summarizeThroughWindow(key windowKey, query *Query) (*Result, error) {
+	if !r.suitsWindow(query) {
 		return nil, nil
 	}
-	windows, now := r.snapshot.cache.windows, r.snapshot.store.shared.options.Now()
+	windows, now := r.cache.entries, r.cache.options.Now()
 	entry := windows.GetOrCreate(key, 0, func() *windowEntry { return new(windowEntry) })
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
@@ -179,8 +193,8 @@ func (r *Reader) summarizeThroughWindow(key windowKey, query *WindowQuery) (*Win
 }
 
 // prepareWindow reports whether it has made the entry's table and its prefixes cover query.
-func (r *Reader) prepareWindow(entry *windowEntry, query *WindowQuery) (isCovered bool, err error) {
-	position := r.snapshot.Revision().position
+func (r *Reader) prepareWindow(entry *windowEntry, query *Query) (isCovered bool, err error) {
+	position := r.state.Position()
 	switch {
 	case entry.table != nil && entry.position.IsAfter(position):
 		isComplete := entry.selectedPosition == entry.position
@@ -195,7 +209,7 @@ func (r *Reader) prepareWindow(entry *windowEntry, query *WindowQuery) (isCovere
 	if err != nil {
 		return false, err
 	}
-	first, isSuitable := r.snapshot.store.shared.chooseWindowStart(query, edge)
+	first, isSuitable := r.cache.options.chooseWindowStart(query, edge)
 	if !isSuitable {
 		return false, nil
 	}
@@ -219,13 +233,13 @@ func (r *Reader) prepareWindow(entry *windowEntry, query *WindowQuery) (isCovere
 
 // chooseWindowStart returns the timestamp from which query needs single readings. A long first
 // bucket with an aligned start, such as today, needs only those that late rows are likely to touch.
-func (s *Shared) chooseWindowStart(query *WindowQuery, edge int64) (first int64, isSuitable bool) {
+func (o *Options) chooseWindowStart(query *Query, edge int64) (first int64, isSuitable bool) {
 	first = query.Times.Min
-	if tailStart := edge - s.tailWindowSpan; tailStart > first && isAlignedTimestamp(first) &&
+	if tailStart := edge - o.TailSpan; tailStart > first && isAlignedTimestamp(first) &&
 		tailStart <= min(query.Times.Max, query.LocateBucket(first).Max) {
 		return tailStart, true
 	}
-	return first, edge-first <= s.maxWindowSpan
+	return first, edge-first <= o.MaxSpan
 }
 
 // findLiveEdge estimates the newest timestamp of the entry's series, from times.Min on. It
@@ -237,7 +251,7 @@ func (r *Reader) findLiveEdge(entry *windowEntry, times row.TimeRange) (int64, e
 		if entry.table != nil {
 			newest = entry.table.NewestTimestamp(series)
 		} else {
-			err := r.Latest(entry.selectSeries(series), row.TimeRange{Min: times.Min, Max: math.MaxInt64},
+			err := r.source.Latest(entry.selectSeries(series), row.TimeRange{Min: times.Min, Max: math.MaxInt64},
 				func(_ row.FieldIndex, timestamp int64, _ row.Value) error {
 					newest = timestamp
 					return nil
@@ -251,16 +265,16 @@ func (r *Reader) findLiveEdge(entry *windowEntry, times row.TimeRange) (int64, e
 		}
 	}
 	if len(samples) == 0 {
-		return min(max(times.Min, r.snapshot.findNewestTimestamp()), times.Max, 2*maxWindowTimestamp-1), nil
+		return min(max(times.Min, r.state.FindNewestTimestamp()), times.Max, 2*maxWindowTimestamp-1), nil
 	}
 	slices.Sort(samples)
 	return min(samples[(len(samples)-1)/2], 2*maxWindowTimestamp-1), nil
 }
 
 // readBuckets returns nil if there are too many.
-func (r *Reader) readBuckets(entry *windowEntry, query *WindowQuery) (*WindowResult, error) {
-	result, table, times := &r.windowResult, entry.table, query.Times
-	*result = WindowResult{GroupCount: entry.groupCount, GroupNames: entry.groupNames, Summaries: result.Summaries[:0]}
+func (r *Reader) readBuckets(entry *windowEntry, query *Query) (*Result, error) {
+	result, table, times := &r.result, entry.table, query.Times
+	*result = Result{GroupCount: entry.groupCount, GroupNames: entry.groupNames, Summaries: result.Summaries[:0]}
 	for from := times.Min; ; {
 		count := len(result.Summaries)
 		if count > 0 && count+entry.groupCount > maxWindowSummaries {
@@ -270,7 +284,7 @@ func (r *Reader) readBuckets(entry *windowEntry, query *WindowQuery) (*WindowRes
 		summaries := result.Summaries[count:]
 		if from < table.Start() {
 			err := table.SummarizePrefix(summaries, from, func(series int, times row.TimeRange) (rollup.Summary, error) {
-				return r.summarizeSeries(entry.selectSeries(series), times)
+				return r.source.SummarizeSeries(entry.selectSeries(series), times)
 			})
 			if err != nil {
 				return nil, err
@@ -283,12 +297,4 @@ func (r *Reader) readBuckets(entry *windowEntry, query *WindowQuery) (*WindowRes
 		}
 		from = last + 1
 	}
-}
-
-// summarizeSeries reads one series from the layers. times must not start below the readings floor.
-func (r *Reader) summarizeSeries(selection catalog.Selection, times row.TimeRange) (rollup.Summary, error) {
-	output := &r.prefixSummarizer
-	output.reset(times.Min, 0, nil)
-	err := r.Scan(selection, times, &output.scanner)
-	return output.summary, err
 }

@@ -1,28 +1,28 @@
-package store
+package latest
 
 import (
 	"math"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
-	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
 const (
-	// A selection of fewer than minCachedFields fields, or of a small share of its source's, first searches its source's
-	// newest rows, up to maxQuickRows. They hold the fields that are sampled often, which then need no cache entry.
-	minCachedFields = 4
+	// MinCachedFields is the size below which a selection, like one of a small share of its source's fields, first searches
+	// up to maxQuickRows newest rows of the source. They hold the fields that are sampled often, which then need no cache entry.
+	MinCachedFields = 4
 	maxQuickRows    = 4
 )
 
 // latestSearch holds the best reading so far of each selected field. Data is searched from the newest log
 // position back, so a reading replaces the best one only if its timestamp is greater.
 type latestSearch struct {
-	rows       []row.Row // See latestSnapshot.ListRows.
+	rows       []row.Row // The result of listRows.
 	fields     []row.FieldIndex
 	candidates []latestCandidate // Parallel to fields.
 	times      row.TimeRange
@@ -33,7 +33,7 @@ type latestSearch struct {
 
 type latestCandidate struct {
 	found     bool
-	isCached  bool   // See loadCandidates.
+	isCached  bool   // The timestamp is one nanosecond early, between loadCandidates and storeCandidates.
 	rowNumber uint32 // If it is from the memtable being searched: within one row, the later value wins.
 	timestamp int64
 	value     row.Value
@@ -80,9 +80,30 @@ func (l *latestSearch) computeOpenRange() row.TimeRange {
 	return open
 }
 
-// Latest visits, for each field of the selection that has one, the reading with the greatest timestamp within times.
+// Reader finds the latest readings in the layers of one snapshot, on one goroutine. Its zero value is ready for Attach.
+type Reader struct {
+	layers        *layers.Reader
+	state         *layers.State
+	cache         *Cache
+	readingsFloor int64
+	search        latestSearch
+	result        Row
+}
+
+// Attach makes a new or detached reader read the layers of base from readingsFloor on. cache is nil if they have no memtables.
+func (r *Reader) Attach(base *layers.Reader, cache *Cache, readingsFloor int64) {
+	r.layers, r.state, r.cache, r.readingsFloor = base, base.State(), cache, readingsFloor
+}
+
+// Detach drops the references to the cache and to the memtables, and keeps the buffers.
+func (r *Reader) Detach() {
+	r.cache = nil
+	r.search.dropRows()
+}
+
+// Visit visits, for each field of the selection that has one, the reading with the greatest timestamp within times.
 // The fields ascend by name. In that order the sources of one model share their names, whichever field arrived first.
-func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
+func (r *Reader) Visit(selection catalog.Selection, times row.TimeRange,
 	visit func(field row.FieldIndex, timestamp int64, value row.Value) error,
 ) error {
 	result, err := r.findLatest(selection, times)
@@ -92,74 +113,77 @@ func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 	return err
 }
 
-// FindLatestRow returns what Latest visits. The result is valid until the reader's next call, and must not be modified.
-func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
+// FindRow returns what Visit visits. The result is valid until the reader's next call, and must not be modified.
+func (r *Reader) FindRow(selection catalog.Selection, times row.TimeRange) (*Row, error) {
 	result, err := r.findLatest(selection, times)
 	if err != nil {
 		return nil, err
 	}
 	if result.Names == "" && len(result.Fields) > 0 {
-		result.Names = r.snapshot.Catalog().ListNames(selection.Source, result.Fields)
+		result.Names = r.state.Catalog.ListNames(selection.Source, result.Fields)
 	}
 	return result, nil
 }
 
-// PrefetchLatest announces that the call of FindLatestRow after the next will be for source.
-func (r *Reader) PrefetchLatest(source row.SourceID) {
-	if r.snapshot.cache != nil {
-		r.snapshot.cache.latest.Prefetch(source)
+// Prefetch announces that the call of FindRow after the next will be for source.
+func (r *Reader) Prefetch(source row.SourceID) {
+	if r.cache != nil {
+		r.cache.prefetchEntry(source)
 	}
 }
 
+// AdvanceCache moves the recently used entries past the memtable that starts at log index first, before its flush drops it.
+func (r *Reader) AdvanceCache(first topology.LogIndex) { r.cache.advanceEntries(r, first) }
+
 // findLatest may leave the result's Names empty.
-func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
-	result := &r.latestRow
+func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*Row, error) {
+	result := &r.result
 	result.Reset()
-	times.Min = max(times.Min, r.snapshot.floors.Readings)
-	if len(selection.Fields) > 0 && r.snapshot.cache != nil {
+	times.Min = max(times.Min, r.readingsFloor)
+	if len(selection.Fields) > 0 && r.cache != nil {
 		isServed, err := r.findLiveReadings(selection, times)
 		if isServed || err != nil {
 			return result, err
 		}
 	}
-	search := &r.latest
+	search := &r.search
 	r.layers.BeginSource(selection)
 	search.begin(selection.Fields, times)
 	defer search.begin(nil, times) // The pooled memory must not keep a memtable's commands alive.
-	if err := r.searchLayers(searchPosition{}); err != nil {
+	if err := r.searchLayers(memtable.Position{}); err != nil {
 		return nil, err
 	}
 	r.copyCandidates(selection)
 	return result, nil
 }
 
-// findLiveReadings fills r.latestRow from the newest rows or through the cache, if one of them suits the query.
+// findLiveReadings fills r.result from the newest rows or through the cache, if one of them suits the query.
 func (r *Reader) findLiveReadings(selection catalog.Selection, times row.TimeRange) (isServed bool, err error) {
-	if r.snapshot.Catalog().IsSparse(selection.Source) { // An entry of the cache has an element per field index.
+	if r.state.Catalog.IsSparse(selection.Source) { // An entry of the cache has an element per field index.
 		return false, nil
 	}
-	fieldCount := r.snapshot.Catalog().FieldCount(selection.Source)
-	isWide := latest.IsWide(selection, fieldCount)
-	if !isWide || len(selection.Fields) < minCachedFields {
+	fieldCount := r.state.Catalog.FieldCount(selection.Source)
+	isWide := isWideSelection(selection, fieldCount)
+	if !isWide || len(selection.Fields) < MinCachedFields {
 		isServed = r.searchNewestRows(selection, times)
-		if isServed || !isWide && times.Max < r.snapshot.findLiveStart() {
+		if isServed || !isWide && times.Max < r.state.FindLiveStart() {
 			return isServed, nil
 		}
 	}
-	isServed, err = r.snapshot.cache.latest.CopyRow(&r.latestRow, latestSnapshot{r}, selection, fieldCount, times)
+	isServed, err = r.cache.copyRow(&r.result, r, selection, fieldCount, times)
 	if !isServed || err != nil {
 		return false, err
 	}
 	return true, r.searchNewerFields(selection.Source, times)
 }
 
-// searchNewestRows fills r.latestRow, and reports true, if up to maxQuickRows rows of the active memtable decide all fields.
+// searchNewestRows fills r.result, and reports true, if up to maxQuickRows rows of the active memtable decide all fields.
 func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRange) bool {
-	search := &r.latest
+	search := &r.search
 	r.layers.BeginSource(selection)
 	search.begin(selection.Fields, times)
 	defer search.begin(nil, times)
-	view := r.snapshot.findActiveView()
+	view := r.state.ActiveView()
 	open, isFinished := r.searchMemtable(view, times, 0, maxQuickRows)
 	if !isFinished || r.mayHaveOlderLayer(open) {
 		return false
@@ -170,14 +194,14 @@ func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRan
 
 // mayHaveOlderLayer reports whether a layer before the active memtable may have a reading of the current source within times.
 func (r *Reader) mayHaveOlderLayer(times row.TimeRange) bool {
-	memtables := r.snapshot.memtables
+	memtables := r.state.Memtables
 	for index := range len(memtables) - 1 {
 		number := memtables[index].FindNewestRow(r.layers.Source())
 		if number != 0 && memtables[index].Link(number).MaxTimestamp >= times.Min {
 			return true
 		}
 	}
-	current := r.snapshot.version
+	current := r.state.Version
 	for rank := len(current.Segments) - 1; rank >= 0 && current.TimeBounds[rank] >= times.Min; rank-- {
 		mayHold, err := current.Segments[rank].MayHold(r.layers.Source(), times)
 		if mayHold || err != nil || current.LacksTombstones { // The full search reports the errors.
@@ -187,22 +211,22 @@ func (r *Reader) mayHaveOlderLayer(times row.TimeRange) bool {
 	return false
 }
 
-// copyCandidates appends the readings that the search has found to r.latestRow.
+// copyCandidates appends the readings that the search has found to r.result.
 func (r *Reader) copyCandidates(selection catalog.Selection) {
-	search := &r.latest
-	search.order = latest.AppendNameOrder(search.order[:0], r.snapshot.Catalog(), selection)
+	search := &r.search
+	search.order = appendNameOrder(search.order[:0], r.state.Catalog, selection)
 	for _, i := range search.order {
 		if candidate := &search.candidates[i]; candidate.found {
-			r.latestRow.AddReading(selection.Fields[i], candidate.timestamp, candidate.value)
+			r.result.AddReading(selection.Fields[i], candidate.timestamp, candidate.value)
 		}
 	}
 }
 
-// searchNewerFields replaces the placeholders in r.latestRow, of the fields whose latest reading is after times. A PromQL
+// searchNewerFields replaces the placeholders in r.result, of the fields whose latest reading is after times. A PromQL
 // query that was delayed has some. They are the fast fields, so their search ends within a few rows, unlike that of all.
 func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) error {
-	result := &r.latestRow
-	search := &r.latest
+	result := &r.result
+	search := &r.search
 	fields := result.NewerFields
 	if len(fields) == 0 {
 		return nil
@@ -211,7 +235,7 @@ func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) err
 	r.layers.BeginSource(catalog.Selection{Source: source, Fields: fields})
 	search.begin(fields, times)
 	defer search.begin(nil, times)
-	if err := r.searchLayers(searchPosition{}); err != nil {
+	if err := r.searchLayers(memtable.Position{}); err != nil {
 		return err
 	}
 	values := &result.Values
@@ -220,7 +244,7 @@ func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) err
 		timestamp := result.Timestamps[index]
 		kind := values.Kinds[index]
 		bits := values.Bits[index]
-		if kind == latest.KindAbsent {
+		if kind == KindAbsent {
 			position, _ := slices.BinarySearch(fields, field)
 			candidate := &search.candidates[position]
 			if !candidate.found {
@@ -247,21 +271,21 @@ func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) err
 }
 
 // searchLayers updates the candidates from the layers that hold anything after the given position.
-func (r *Reader) searchLayers(after searchPosition) error {
-	search := &r.latest
+func (r *Reader) searchLayers(after memtable.Position) error {
+	search := &r.search
 	open := search.computeOpenRange()
-	for i := len(r.snapshot.memtables) - 1; i >= 0; i-- {
-		view := &r.snapshot.memtables[i]
-		if view.Table.First == after.first {
-			r.searchMemtable(view, open, after.rowCount, math.MaxInt)
+	for i := len(r.state.Memtables) - 1; i >= 0; i-- {
+		view := &r.state.Memtables[i]
+		if view.Table.First == after.First {
+			r.searchMemtable(view, open, after.RowCount, math.MaxInt)
 			return nil
 		}
 		if view.Times.Overlaps(open) {
 			open, _ = r.searchMemtable(view, open, 0, math.MaxInt)
 		}
 	}
-	segments := r.snapshot.version.Segments
-	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.first && r.snapshot.version.TimeBounds[rank] >= open.Min; rank-- {
+	segments := r.state.Version.Segments
+	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.First && r.state.Version.TimeBounds[rank] >= open.Min; rank-- {
 		isFound, err := r.layers.SelectSegment(rank, open)
 		if isFound {
 			err = r.searchSegment()
@@ -277,7 +301,7 @@ func (r *Reader) searchLayers(after searchPosition) error {
 // searchMemtable updates the candidates from the rows within open after the first skippedRows, and returns the new open range.
 // It stops unfinished after maxRows rows.
 func (r *Reader) searchMemtable(view *memtable.View, open row.TimeRange, skippedRows uint32, maxRows int) (_ row.TimeRange, isFinished bool) {
-	search := &r.latest
+	search := &r.search
 	for i := range search.candidates {
 		search.candidates[i].rowNumber = 0
 	}
@@ -302,7 +326,7 @@ func (r *Reader) searchMemtable(view *memtable.View, open row.TimeRange, skipped
 }
 
 func (r *Reader) searchRow(view *memtable.View, number uint32, encoded row.Row) (improved bool) {
-	search := &r.latest
+	search := &r.search
 	timestamp := encoded.Timestamp()
 	if len(search.fields) <= layers.MaxLookupFields {
 		for index, field := range search.fields {
@@ -343,7 +367,7 @@ func (r *Reader) isValueDeleted(view *memtable.View, number uint32, field row.Fi
 	if len(r.layers.SourceTombstones()) == 0 && len(view.Tombstones) == 0 {
 		return false
 	}
-	search := &r.latest
+	search := &r.search
 	search.deleted = r.layers.AppendDeleted(search.deleted[:0], field, view.LastIndex)
 	return view.HidesValue(number, r.layers.Source(), field, timestamp) ||
 		slices.ContainsFunc(search.deleted, row.TimeRange{Min: timestamp, Max: timestamp}.Overlaps)
@@ -351,7 +375,7 @@ func (r *Reader) isValueDeleted(view *memtable.View, number uint32, field row.Fi
 
 // searchSegment updates the candidates from the segment that r.layers has selected.
 func (r *Reader) searchSegment() error {
-	search := &r.latest
+	search := &r.search
 	for i, field := range search.fields {
 		candidate := &search.candidates[i]
 		timestamp, value, isFound, err := r.layers.FindLastReading(field, search.narrowRange(candidate))
@@ -363,12 +387,4 @@ func (r *Reader) searchSegment() error {
 		}
 	}
 	return nil
-}
-
-// findLiveStart returns the timestamp before which the end of a range makes a query historical: the newest rows are after it.
-func (s *Snapshot) findLiveStart() int64 {
-	if view := s.findActiveView(); view.RowCount > 0 {
-		return view.ReadRow(view.Link(1)).Timestamp()
-	}
-	return s.findNewestTimestamp()
 }

@@ -1,4 +1,4 @@
-package store
+package window
 
 import (
 	"errors"
@@ -11,7 +11,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
-	"github.com/juniper-grid/sensorlog/internal/storage/store/window"
 	"github.com/juniper-grid/sensorlog/internal/sys/cache"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
@@ -65,7 +64,7 @@ func (e *windowEntry) listSamples() iter.Seq[int] {
 }
 
 // assignGroups returns the group of each series.
-func (e *windowEntry) assignGroups(query *WindowQuery) []uint16 {
+func (e *windowEntry) assignGroups(query *Query) []uint16 {
 	groups := make([]uint16, len(e.series))
 	e.groupNames = nil
 	e.groupCount = len(groups)
@@ -92,8 +91,8 @@ func (e *windowEntry) assignGroups(query *WindowQuery) []uint16 {
 	return groups
 }
 
-func (s *Shared) exceedsWindowLimit(entry *windowEntry) bool {
-	limitBytes := min(int64(len(entry.series))*maxWindowSeriesBytes, s.options.Memory.LimitBytes(memory.Caches)/windowMemoryDivisor)
+func (o *Options) exceedsWindowLimit(entry *windowEntry) bool {
+	limitBytes := min(int64(len(entry.series))*maxWindowSeriesBytes, o.Memory.LimitBytes(memory.Caches)/windowMemoryDivisor)
 	return entry.table.IsOverflowed() || int64(entry.table.SizeBytes()) > limitBytes
 }
 
@@ -102,7 +101,7 @@ func (r *Reader) estimateReadingRate(entry *windowEntry, times row.TimeRange) (f
 	var rateSum, sampleCount float64
 	for series := range entry.listSamples() {
 		// The middle half of the first chunk ignores outages and wrong clocks.
-		err := r.Read(entry.selectSeries(series), times, func(_ row.FieldIndex, timestamps []int64, _ *codec.Column) error {
+		err := r.source.Read(entry.selectSeries(series), times, func(_ row.FieldIndex, timestamps []int64, _ *codec.Column) error {
 			if quarter := len(timestamps) / 4; len(timestamps) > 1 {
 				last := max(quarter+1, len(timestamps)-1-quarter)
 				rateSum += float64(last-quarter) * 1e9 / float64(uint64(timestamps[last]-timestamps[quarter]))
@@ -121,25 +120,25 @@ func (r *Reader) estimateReadingRate(entry *windowEntry, times row.TimeRange) (f
 }
 
 // buildWindow gives entry a table with all readings from start on.
-func (r *Reader) buildWindow(entry *windowEntry, query *WindowQuery, start int64) error {
-	times := row.TimeRange{Min: max(start, r.snapshot.floors.Readings), Max: math.MaxInt64}
+func (r *Reader) buildWindow(entry *windowEntry, query *Query, start int64) error {
+	times := row.TimeRange{Min: max(start, r.readingsFloor), Max: math.MaxInt64}
 	rate, err := r.estimateReadingRate(entry, times)
 	if err != nil {
 		return err
 	}
 	groups := entry.assignGroups(query)
-	entry.table = window.NewTable(groups, entry.groupCount, times.Min, rate)
-	entry.position = r.snapshot.Revision().position
+	entry.table = NewTable(groups, entry.groupCount, times.Min, rate)
+	entry.position = r.state.Position()
 	series := 0
 	for _, selection := range query.Selections {
 		offset := 0
-		err := r.Read(selection, times, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
+		err := r.source.Read(selection, times, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
 			for selection.Fields[offset] != field {
 				offset++
 			}
 			for index, timestamp := range timestamps {
 				entry.table.SetReading(series+offset, timestamp, values.Kinds[index], values.Bits[index])
-				if index%64 == 0 && r.snapshot.store.shared.exceedsWindowLimit(entry) {
+				if index%64 == 0 && r.cache.options.exceedsWindowLimit(entry) {
 					return errWindowFull
 				}
 			}
@@ -150,7 +149,7 @@ func (r *Reader) buildWindow(entry *windowEntry, query *WindowQuery, start int64
 		}
 		series += len(selection.Fields)
 	}
-	if r.snapshot.store.shared.exceedsWindowLimit(entry) {
+	if r.cache.options.exceedsWindowLimit(entry) {
 		return errWindowFull
 	}
 	return nil
@@ -158,13 +157,13 @@ func (r *Reader) buildWindow(entry *windowEntry, query *WindowQuery, start int64
 
 // advanceWindow adds the rows after the entry's position. It discards the table if they have been flushed, or do not fit.
 func (r *Reader) advanceWindow(entry *windowEntry) {
-	position := r.snapshot.Revision().position
+	position := r.state.Position()
 	if entry.position == position {
 		return
 	}
-	views := r.snapshot.listMemtablesFrom(entry.position)
+	views := r.state.ListMemtablesFrom(entry.position)
 	isApplied := views != nil
-	for index, last := 0, entry.position.rowCount; index < len(views) && isApplied; index++ {
+	for index, last := 0, entry.position.RowCount; index < len(views) && isApplied; index++ {
 		isApplied = r.addNewRows(entry, &views[index], last)
 		last = 0
 	}
@@ -178,7 +177,7 @@ func (r *Reader) advanceWindow(entry *windowEntry) {
 func (r *Reader) addNewRows(entry *windowEntry, view *memtable.View, last uint32) bool {
 	for first := 0; first < len(entry.series); {
 		// The list has each source's newest row first, and is applied backward.
-		rows := r.windowRows[:0]
+		rows := r.rows[:0]
 		for first < len(entry.series) && len(rows) < maxListedRows {
 			source, _ := entry.series[first].Split()
 			end := first + 1
@@ -190,7 +189,7 @@ func (r *Reader) addNewRows(entry *windowEntry, view *memtable.View, last uint32
 			}
 			first = end
 		}
-		r.windowRows = rows
+		r.rows = rows
 		for index := len(rows) - 1; index >= 0; index-- {
 			if ahead := index - windowPrefetchRows; ahead >= 0 {
 				prefetch.Slice(view.LocateRow(view.Link(rows[ahead].number), memtable.PrefetchedRowBytes))
@@ -202,7 +201,7 @@ func (r *Reader) addNewRows(entry *windowEntry, view *memtable.View, last uint32
 					entry.table.SetReading(series, encoded.Timestamp(), value.Kind, value.Bits)
 				}
 			}
-			if index%64 == 0 && r.snapshot.store.shared.exceedsWindowLimit(entry) {
+			if index%64 == 0 && r.cache.options.exceedsWindowLimit(entry) {
 				return false
 			}
 		}
@@ -210,16 +209,16 @@ func (r *Reader) addNewRows(entry *windowEntry, view *memtable.View, last uint32
 	return true
 }
 
-// advanceWindows updates the windows whose position is in the memtable that starts at index first, and drops the unused ones.
-func (r *Reader) advanceWindows(first topology.LogIndex) {
-	windows, now := r.snapshot.cache.windows, r.snapshot.store.shared.options.Now()
+// AdvanceCache updates the windows whose position is in the memtable that starts at index first, and drops the unused ones.
+func (r *Reader) AdvanceCache(first topology.LogIndex) {
+	windows, now := r.cache.entries, r.cache.options.Now()
 	for key, entry := range windows.All() {
 		if !entry.mutex.TryLock() { // A query is updating it, and may be waiting for the disk.
 			continue
 		}
 		if now.Sub(entry.lastUse) > maxWindowIdleTime {
 			windows.Delete(key)
-		} else if entry.table != nil && entry.position.first == first {
+		} else if entry.table != nil && entry.position.First == first {
 			r.advanceWindow(entry)
 			cache.Resize(windows, key, entry, entry.estimateBytes(key))
 		}

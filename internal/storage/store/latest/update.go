@@ -1,4 +1,4 @@
-package store
+package latest
 
 import (
 	"math"
@@ -6,7 +6,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
-	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 )
@@ -14,22 +13,13 @@ import (
 // maxListedLatestRows bounds the rows of one memtable that update a cached entry. Past it, a search from the newest row back is cheaper.
 const maxListedLatestRows = 4096
 
-// latestSnapshot implements latest.Snapshot.
-type latestSnapshot struct{ *Reader }
-
-func (r latestSnapshot) Catalog() *catalog.Catalog { return r.snapshot.Catalog() }
-
-func (r latestSnapshot) ReadingsFloor() int64 { return r.snapshot.floors.Readings }
-
-func (r latestSnapshot) LocateSource(source row.SourceID) searchPosition {
-	return r.snapshot.locateSource(source)
-}
-
-// ListRows needs no tombstones, since a deletion starts a new cacheGeneration.
-func (r latestSnapshot) ListRows(source row.SourceID, after searchPosition, skipsOlder bool) ([]row.Row, bool) {
-	views := r.snapshot.listMemtablesFrom(after)
-	r.latest.dropRows()
-	last := after.rowCount
+// listRows returns the source's rows after a position, in log order. It reports false unless they are few and all
+// in memtables. With skipsOlder, it may omit a row that a later one equals or exceeds in timestamp. The result is valid
+// until the next call. It needs no tombstones, because the store discards the cache at a deletion.
+func (r *Reader) listRows(source row.SourceID, after memtable.Position, skipsOlder bool) ([]row.Row, bool) {
+	views := r.state.ListMemtablesFrom(after)
+	r.search.dropRows()
+	last := after.RowCount
 	for index := range views {
 		isListed := r.listMemtableRows(&views[index], views[index].FindNewestRow(source), last, skipsOlder)
 		if !isListed {
@@ -37,23 +27,23 @@ func (r latestSnapshot) ListRows(source row.SourceID, after searchPosition, skip
 		}
 		last = 0
 	}
-	return r.latest.rows, views != nil
+	return r.search.rows, views != nil
 }
 
-// listMemtableRows appends the chain of rows after the one numbered last, through newest, to r.latest.rows.
-func (r latestSnapshot) listMemtableRows(view *memtable.View, newest, last uint32, skipsOlder bool) (isListed bool) {
+// listMemtableRows appends the chain of rows after the one numbered last, through newest, to r.search.rows.
+func (r *Reader) listMemtableRows(view *memtable.View, newest, last uint32, skipsOlder bool) (isListed bool) {
 	if newest <= last {
 		return true
 	}
 	if link := view.Link(newest); skipsOlder && view.ReadRow(link).Timestamp() == link.MaxTimestamp {
-		r.latest.rows = append(r.latest.rows, view.ReadRow(link))
+		r.search.rows = append(r.search.rows, view.ReadRow(link))
 		return true
 	}
-	rows := r.latest.rows
+	rows := r.search.rows
 	first := len(rows)
 	for number := newest; number > last; {
 		if len(rows)-first == maxListedLatestRows {
-			r.latest.rows = rows
+			r.search.rows = rows
 			return false
 		}
 		link := view.Link(number)
@@ -67,14 +57,16 @@ func (r latestSnapshot) listMemtableRows(view *memtable.View, newest, last uint3
 		rows[index], _ = row.NextRow(rows[index])
 	}
 	slices.Reverse(rows[first:])
-	r.latest.rows = rows
+	r.search.rows = rows
 	return true
 }
 
-func (r latestSnapshot) SearchLayers(selection catalog.Selection, after searchPosition, readings *latest.Readings) error {
-	search := &r.latest
+// updateReadings lays the source's readings after a position over those of the selected fields in readings,
+// which must have an element for each. The other fields become absent.
+func (r *Reader) updateReadings(selection catalog.Selection, after memtable.Position, readings *Readings) error {
+	search := &r.search
 	r.layers.BeginSource(selection)
-	search.begin(selection.Fields, row.TimeRange{Min: r.snapshot.floors.Readings, Max: row.AllTime.Max})
+	search.begin(selection.Fields, row.TimeRange{Min: r.readingsFloor, Max: row.AllTime.Max})
 	defer search.begin(nil, search.times)
 	search.loadCandidates(readings)
 	if err := r.searchLayers(after); err != nil {
@@ -86,11 +78,11 @@ func (r latestSnapshot) SearchLayers(selection catalog.Selection, after searchPo
 
 // loadCandidates starts the search from cached readings. A newer layer wins at an equal timestamp,
 // so each candidate has a timestamp one nanosecond earlier until storeCandidates.
-func (l *latestSearch) loadCandidates(readings *latest.Readings) {
+func (l *latestSearch) loadCandidates(readings *Readings) {
 	for index, field := range l.fields {
 		timestamp := readings.Timestamps[field]
 		kind := readings.Values.Kinds[field]
-		if kind == latest.KindAbsent || timestamp < l.times.Min {
+		if kind == KindAbsent || timestamp < l.times.Min {
 			continue
 		}
 		candidate := &l.candidates[index]
@@ -105,12 +97,12 @@ func (l *latestSearch) loadCandidates(readings *latest.Readings) {
 	}
 }
 
-func (l *latestSearch) storeCandidates(readings *latest.Readings) {
+func (l *latestSearch) storeCandidates(readings *Readings) {
 	values := &readings.Values
 	values.Text = values.Text[:0]
 	for field := range readings.Timestamps {
 		readings.Timestamps[field] = row.AllTime.Min
-		values.Kinds[field] = latest.KindAbsent
+		values.Kinds[field] = KindAbsent
 	}
 	for index, field := range l.fields {
 		candidate := &l.candidates[index]
