@@ -17,7 +17,7 @@ import (
 const (
 	// maxShardResultBytes bounds the groups of one query and shard that are cached.
 	maxShardResultBytes = 1 << 20
-	// workerMemoryDivisor keeps the two group tables of all workers within a quarter of Config.MemoryBytes,
+	// workerMemoryDivisor keeps the two group tables of all workers within a quarter of the budget,
 	// so that a query's partial groups do not take the half that its coordinator may use.
 	workerMemoryDivisor = 4 * 2 * maxWorkers
 )

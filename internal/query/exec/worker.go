@@ -128,7 +128,7 @@ func (w *worker) emitPartEnd() error {
 	})
 }
 
-// WritePage requires w.output.
+// writePage requires w.output.
 func (w *worker) writePage(page []byte, unfinished bool) error {
 	if w.marksParts && w.markedTask != w.task {
 		w.markedTask = w.task

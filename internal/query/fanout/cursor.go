@@ -27,7 +27,7 @@ const (
 	defaultMaxHeldBytes = 32 << 20
 )
 
-var errNotResumable = errors.New("a part of the answer had been delivered, for lack of room in temporary files")
+var errNotResumable = errors.New("a part that cannot be resumed was too large to hold back")
 
 // cursor is the coordinator's position in one part of the answer. One goroutine owns it at a time.
 type cursor struct {

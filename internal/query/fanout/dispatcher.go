@@ -88,5 +88,5 @@ func NewDispatcher(config Config, budget *resources.Budget) *Dispatcher {
 	return d
 }
 
-// Finisher runs after the last page of a query. It must do its work through RunPaced, which shares the cores.
+// Finisher runs after the last page of a query. It must do its work through runPaced, which shares the cores.
 type Finisher func(runPaced func(work func() error) error) error

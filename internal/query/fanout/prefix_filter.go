@@ -64,7 +64,7 @@ func newPrefixFilter(target *pages.Decoder) *prefixFilter {
 // restartRead prepares the filter for the first page of another read of the shard.
 func (f *prefixFilter) restartRead() { f.received = prefix{} }
 
-// DecodePage takes the next page of the read. wasUnfinished and the result tell whether the last delivered series is unfinished
+// decodePage takes the next page of the read. wasUnfinished and the result tell whether the last delivered series is unfinished
 // before and after the page. That differs from the page's own flag unfinished if all its elements are skipped.
 func (f *prefixFilter) decodePage(page []byte, wasUnfinished, unfinished bool) (bool, error) {
 	previousCount := f.delivered.count

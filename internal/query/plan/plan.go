@@ -51,7 +51,7 @@ type Plan struct {
 	// AvoidsRelays is set on the coordinator if the groups are too many for a relay to hold.
 	AvoidsRelays bool
 
-	// Evaluation is set by prepare for OperationAggregate and OperationWindows.
+	// Evaluation is set by Prepare for OperationAggregate and OperationWindows.
 	Evaluation *aggregate.Plan
 }
 
