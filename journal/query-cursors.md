@@ -37,6 +37,23 @@ The machine was an AMD EPYC virtual machine with 32 vCPUs and a load average of 
 | | The same for `narrow` | 29%, 30% | 18%, 14% |
 | One multiplication per reading in the digest, in a loop without calls, in place of four | Its share of `BenchmarkRawReadings` | 18% | 13%, about 3 ns per reading |
 
+## Whole runs
+
+The three nodes shared four cores, and the generator had two. Each run was 30 s of half the fleet, which is too short for merges, and passed its data check.
+
+```sh
+bench/compare.sh 4 'sensorlog=OLD --memory-limit 4GiB' 'sensorlog=NEW --memory-limit 4GiB' -- --profile fleet --turbines 15000 --dashboards 500 --warm-up 15s --duration 30s
+```
+
+| Million readings per server CPU second | Alternating runs | Median |
+|---|---|---|
+| 0.4.0 (ef75215) | 1.49, 1.44, 1.23, 1.48 | 1.46 |
+| 0a69524, with all changes above | 1.34, 1.37, 1.34, 1.31 | 1.34 |
+| 0.5.0, in an earlier series beside 1.50 for 0.4.0 | 1.01 | |
+
+**The aim of matching 0.4.0 is missed by about 8%.** In a pair of profiles before the local pages, the name checksums of writes were about 3% of the CPU time, and the added work on pages about 2%.
+The rest was spread over the kernel and the replication path, and could not be told from the machine's noise.
+
 ## Tried and not kept
 
 - **Handing a page's buffer to the cursor, in place of the copy.** The copy was 0.5% of a server's profile, but the benchmark's share went only from 25% and 25% to 25% and 23%. Presumably the encoder then takes the cache misses of the cold buffer.
@@ -45,6 +62,5 @@ The machine was an AMD EPYC virtual machine with 32 vCPUs and a load average of 
 ## What is left
 
 Only a shard's result that is too large to hold back is digested while nothing fails. The node's own replica is not written to a file first, because a digest costs less than 17 bytes per reading through the page cache (an estimate).
-Against 0.4.0, the largest remaining difference in the profile is the name checksums of writes, at about 3%.
 
 `TestFarmPanelCost` guards the result: the panel of each profile's largest farm needs no digest, no temporary file and a bounded number of allocations.
