@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 )
 
 // statusTimeout bounds a request for the cluster's status on one node.
@@ -30,14 +30,14 @@ func (f clientFlags) exchangeJSON(ctx context.Context, method, path string, form
 	return json.NewDecoder(body).Decode(result)
 }
 
-func (f clientFlags) fetchStatus(ctx context.Context) (metadata.Status, error) {
-	var status metadata.Status
+func (f clientFlags) fetchStatus(ctx context.Context) (clusterstatus.Status, error) {
+	var status clusterstatus.Status
 	err := f.callAdmin(ctx, http.MethodGet, "/api/v1/cluster", statusTimeout, &status)
 	return status, err
 }
 
 // selectRespondingURL moves the first URL that answers to the front, and returns its status.
-func (f *clientFlags) selectRespondingURL(ctx context.Context) (status metadata.Status, err error) {
+func (f *clientFlags) selectRespondingURL(ctx context.Context) (status clusterstatus.Status, err error) {
 	err = f.tryURLs(ctx, func(node clientFlags) (err error) {
 		status, err = node.fetchStatus(ctx)
 		return err

@@ -20,7 +20,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
 	"github.com/juniper-grid/sensorlog/internal/backup/s3"
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 )
@@ -95,7 +95,7 @@ func (c *backupCreateCommand) encodeUpload(bucket *s3.FS) (string, error) {
 	return string(encoded), err
 }
 
-func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup.Directory, status metadata.Status) (backup.Result, error) {
+func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup.Directory, status clusterstatus.Status) (backup.Result, error) {
 	progress := progressbar.NewOptions(len(status.Shards), progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription("shards"),
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	return directory.Create(ctx, backup.Options{
@@ -148,7 +148,7 @@ func (c *backupCreateCommand) requestShard(ctx context.Context, shard topology.S
 }
 
 // listShardEpochs fails unless status is that of clusterID, and every shard has a leader.
-func listShardEpochs(status metadata.Status, clusterID string) (epochs []uint32, err error) {
+func listShardEpochs(status clusterstatus.Status, clusterID string) (epochs []uint32, err error) {
 	if status.ClusterID != clusterID {
 		return nil, fmt.Errorf("the status is that of cluster %q, expected %s", status.ClusterID, clusterID)
 	}

@@ -15,16 +15,17 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/api/httpapi"
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/internal/replication/transport/transporttest"
 )
 
 func TestEvictionIgnoresAMapFromBeforeTheRequest(t *testing.T) {
 	for _, test := range []struct {
 		action     string
-		finalState metadata.NodeState
+		finalState clustermap.NodeState
 		finalNodes string
-	}{{"remove", "", ""}, {"drain", metadata.NodeDrained, `{"name":"n5","state":"drained"}`}} {
+	}{{"remove", "", ""}, {"drain", clusterstatus.NodeDrained, `{"name":"n5","state":"drained"}`}} {
 		staleStatus := fmt.Sprintf(`{"map_version":3,"nodes":[%s]}`, test.finalNodes)
 		partitionedURL := startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
 			if request.URL.Path != "/api/v1/cluster" {
@@ -62,7 +63,7 @@ func TestEvictionPassesOverAURLThatShowsNoProgress(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	if err := (evictionFlags{nodeFlags{flags, "n5"}, true}).evict(ctx, "drain", metadata.NodeDrained); err != nil {
+	if err := (evictionFlags{nodeFlags{flags, "n5"}, true}).evict(ctx, "drain", clusterstatus.NodeDrained); err != nil {
 		t.Error(err)
 	}
 }
@@ -72,9 +73,9 @@ func TestRemovalIsFollowedWhenOtherAddressesAreUncertified(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	nodes := []metadata.NodeStatus{{Name: "n1", State: metadata.NodeUp}, {Name: "n2", State: metadata.NodeUp, HTTPAddress: listener.Addr().String()}}
+	nodes := []clusterstatus.NodeStatus{{Name: "n1", State: clusterstatus.NodeUp}, {Name: "n2", State: clusterstatus.NodeUp, HTTPAddress: listener.Addr().String()}}
 	remaining := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(response).Encode(metadata.Status{Nodes: nodes[1:]}) // The client reports a failure.
+		_ = json.NewEncoder(response).Encode(clusterstatus.Status{Nodes: nodes[1:]}) // The client reports a failure.
 	})}}
 	remaining.StartTLS()
 	defer remaining.Close()
@@ -86,7 +87,7 @@ func TestRemovalIsFollowedWhenOtherAddressesAreUncertified(t *testing.T) {
 			return
 		}
 		isRemoved.Store(request.Method == http.MethodPost)
-		_ = json.NewEncoder(response).Encode(metadata.Status{Nodes: nodes}) // The client reports a failure.
+		_ = json.NewEncoder(response).Encode(clusterstatus.Status{Nodes: nodes}) // The client reports a failure.
 	}))
 	defer removed.Close()
 	flags := clientFlags{URL: []string{removed.URL}, CAFile: filepath.Join(t.TempDir(), "ca.pem")}

@@ -14,7 +14,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
+	"github.com/juniper-grid/sensorlog/internal/cluster/recovery"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
@@ -30,7 +32,7 @@ type nodeForceRecoveryCommand struct {
 // recoveryPlan is the content of the file --plan.
 type recoveryPlan struct {
 	ClusterID string                    `json:"cluster_id"`
-	Shards    []metadata.ForcedRecovery `json:"shards"`
+	Shards    []recovery.ForcedRecovery `json:"shards"`
 	// IsSingleUse marks a listing that --confirm has printed for lack of a plan. After a refusal, the next --confirm lists again.
 	IsSingleUse bool `json:"is_single_use,omitempty"`
 }
@@ -76,14 +78,14 @@ func (c *nodeForceRecoveryCommand) savePlan(plan recoveryPlan) error {
 	return nil
 }
 
-func (c *nodeForceRecoveryCommand) fetchListing(ctx context.Context) (result metadata.ForcedRecoveryResult, err error) {
+func (c *nodeForceRecoveryCommand) fetchListing(ctx context.Context) (result recovery.ForcedRecoveryResult, err error) {
 	err = c.tryURLs(ctx, func(node clientFlags) error {
 		return node.callAdmin(ctx, http.MethodPost, forceRecoveryPath, operationTimeout, &result)
 	})
 	return result, err
 }
 
-func (c *nodeForceRecoveryCommand) listRecovery(ctx context.Context, _ metadata.Status) (metadata.ForcedRecoveryResult, error) {
+func (c *nodeForceRecoveryCommand) listRecovery(ctx context.Context, _ clusterstatus.Status) (recovery.ForcedRecoveryResult, error) {
 	result, err := c.fetchListing(ctx)
 	if err != nil {
 		return result, err
@@ -93,7 +95,7 @@ func (c *nodeForceRecoveryCommand) listRecovery(ctx context.Context, _ metadata.
 
 // confirmRecovery carries out the saved plan. Without one it only lists, unless the recovery can give up no existing data:
 // the operator may have seen a listing with a smaller loss on another machine.
-func (c *nodeForceRecoveryCommand) confirmRecovery(ctx context.Context, status metadata.Status) (result metadata.ForcedRecoveryResult, err error) {
+func (c *nodeForceRecoveryCommand) confirmRecovery(ctx context.Context, status clusterstatus.Status) (result recovery.ForcedRecoveryResult, err error) {
 	var plan recoveryPlan
 	var encoded []byte
 	path, err := c.locatePlan(status.ClusterID)
@@ -118,7 +120,7 @@ func (c *nodeForceRecoveryCommand) confirmRecovery(ctx context.Context, status m
 	listing, _ := json.Marshal(plan.Shards) // Every field can be encoded.
 	form := url.Values{"confirm": {"true"}, "listing": {string(listing)}}
 	err = c.sendChange(ctx, status.FormatVersion >= topology.Format6, func(node clientFlags) error {
-		result = metadata.ForcedRecoveryResult{}
+		result = recovery.ForcedRecoveryResult{}
 		return node.exchangeJSON(ctx, http.MethodPost, forceRecoveryPath, form, operationTimeout, &result)
 	})
 	if c.Plan == "" && (err == nil && result.IsComplete() || plan.IsSingleUse && isRefusal(err)) {
@@ -128,7 +130,7 @@ func (c *nodeForceRecoveryCommand) confirmRecovery(ctx context.Context, status m
 }
 
 // printResult returns an error unless every listed shard was recovered.
-func (c *nodeForceRecoveryCommand) printResult(result metadata.ForcedRecoveryResult) error {
+func (c *nodeForceRecoveryCommand) printResult(result recovery.ForcedRecoveryResult) error {
 	if len(result.Shards) == 0 {
 		fmt.Println("No shard has lost its majority.")
 		return nil
@@ -145,8 +147,8 @@ func (c *nodeForceRecoveryCommand) printResult(result metadata.ForcedRecoveryRes
 	fmt.Println("\nEvery write that only the given-up replicas hold is lost, even if it was acknowledged. Writes whose")
 	fmt.Println("outcome was unknown may take effect.")
 	fmt.Print(describeGivenUpNodes(result))
-	if slices.ContainsFunc(result.Shards, func(shard metadata.ForcedRecovery) bool {
-		return shard.Shard == metadata.FormatShard(topology.MetadataShard) && shard.Node != ""
+	if slices.ContainsFunc(result.Shards, func(shard recovery.ForcedRecovery) bool {
+		return shard.Shard == clustermap.FormatShard(topology.MetadataShard) && shard.Node != ""
 	}) {
 		fmt.Println("\nChanges of tokens and retention that only the given-up replicas hold are lost too, so revoked tokens")
 		fmt.Println("may be valid again. Afterwards, check `sensorlog token list` and `sensorlog retention`.")
@@ -170,7 +172,7 @@ func (c *nodeForceRecoveryCommand) printResult(result metadata.ForcedRecoveryRes
 }
 
 // describeGivenUpNodes says which data directories to empty and which to keep. A node can be given up in one shard and have the only copy of another.
-func describeGivenUpNodes(result metadata.ForcedRecoveryResult) (text string) {
+func describeGivenUpNodes(result recovery.ForcedRecoveryResult) (text string) {
 	var lost, unreachable, running, irreplaceable []string
 	reachable := slices.Clone(result.ReachableLostNodes)
 	for _, shard := range result.Shards {
@@ -206,7 +208,7 @@ func describeGivenUpNodes(result metadata.ForcedRecoveryResult) (text string) {
 	return text
 }
 
-func describeForcedRecovery(shard metadata.ForcedRecovery) string {
+func describeForcedRecovery(shard recovery.ForcedRecovery) string {
 	text := fmt.Sprintf("shard %s: keeps the log of %s through index %d", shard.Shard, shard.Node, shard.LastIndex)
 	if shard.IsDamaged {
 		text += ", which has damaged files"

@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/api/httpapi"
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 )
 
 const (
@@ -62,7 +63,7 @@ type evictionFlags struct {
 }
 
 // evict requests action, and waits until the node has finalState or has left the cluster.
-func (f evictionFlags) evict(ctx context.Context, action string, finalState metadata.NodeState) error {
+func (f evictionFlags) evict(ctx context.Context, action string, finalState clustermap.NodeState) error {
 	status, err := f.selectRespondingURL(ctx)
 	if err != nil {
 		return err
@@ -75,7 +76,7 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState meta
 	var otherURLs []string
 	scheme, _, _ := strings.Cut(f.URL[0], "://")
 	for _, node := range status.Nodes {
-		if node.State == metadata.NodeUp && node.Name != f.Node && len(otherURLs) < maxOtherURLs {
+		if node.State == clusterstatus.NodeUp && node.Name != f.Node && len(otherURLs) < maxOtherURLs {
 			otherURLs = append(otherURLs, scheme+"://"+node.HTTPAddress)
 		}
 	}
@@ -88,7 +89,7 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState meta
 		} else if err != nil {
 			return fmt.Errorf("the request to %s %s has succeeded, but its progress is unknown; check `sensorlog status` at another node: %w", action, f.Node, err)
 		}
-		index := slices.IndexFunc(status.Nodes, func(node metadata.NodeStatus) bool { return node.Name == f.Node })
+		index := slices.IndexFunc(status.Nodes, func(node clusterstatus.NodeStatus) bool { return node.Name == f.Node })
 		switch isCurrent := status.MapVersion >= minVersion; {
 		case isRemoved || isCurrent && index < 0:
 			fmt.Printf("%s is removed\n", f.Node)
@@ -114,7 +115,7 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState meta
 }
 
 // pollStatus returns the status from the first URL that answers, unless f.Node answers that it has been removed.
-func (f *evictionFlags) pollStatus(ctx context.Context) (status metadata.Status, isRemoved bool, err error) {
+func (f *evictionFlags) pollStatus(ctx context.Context) (status clusterstatus.Status, isRemoved bool, err error) {
 	err = f.tryURLs(ctx, func(node clientFlags) (err error) {
 		status, err = node.fetchStatus(ctx)
 		if failure, isResponse := errors.AsType[*responseError](err); isResponse && failure.header.Get(httpapi.RemovedNodeHeader) == f.Node {
@@ -129,7 +130,7 @@ func (f *evictionFlags) pollStatus(ctx context.Context) (status metadata.Status,
 type nodeDrainCommand struct{ evictionFlags }
 
 func (c *nodeDrainCommand) Run(ctx context.Context) error {
-	return c.evict(ctx, "drain", metadata.NodeDrained)
+	return c.evict(ctx, "drain", clusterstatus.NodeDrained)
 }
 
 type nodeRemoveCommand struct{ evictionFlags }

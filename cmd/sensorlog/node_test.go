@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/recovery"
 )
 
 // n1 is the survivor of shard 0, n4 may have the only copy of an unlisted shard, and n5 has the only one of shard 3.
 func TestForcedRecoveryAsksToEmptyOnlyUnreachableGivenUpNodes(t *testing.T) {
-	text := describeGivenUpNodes(metadata.ForcedRecoveryResult{ReachableLostNodes: []string{"n4"}, Shards: []metadata.ForcedRecovery{
+	text := describeGivenUpNodes(recovery.ForcedRecoveryResult{ReachableLostNodes: []string{"n4"}, Shards: []recovery.ForcedRecovery{
 		{Shard: "0", Node: "n1", LostNodes: []string{"n3"}},
 		{Shard: "1", Node: "n2", LostNodes: []string{"n1", "n3"}},
 		{Shard: "2", Node: "n2", LostNodes: []string{"n3", "n4"}},
@@ -23,7 +23,7 @@ func TestForcedRecoveryAsksToEmptyOnlyUnreachableGivenUpNodes(t *testing.T) {
 }
 
 func TestForcedRecoveryDoesNotAskToEmptyTheNodesOfAnUnrecoveredShard(t *testing.T) {
-	text := describeGivenUpNodes(metadata.ForcedRecoveryResult{Shards: []metadata.ForcedRecovery{
+	text := describeGivenUpNodes(recovery.ForcedRecoveryResult{Shards: []recovery.ForcedRecovery{
 		{Shard: "0", LostNodes: []string{"n1", "n2", "n3"}},
 		{Shard: "1", Node: "n4", LostNodes: []string{"n3", "n5"}},
 	}})

@@ -15,7 +15,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/juniper-grid/sensorlog/internal/api/httpapi"
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
@@ -106,7 +107,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	case err = <-runResult:
 	case err = <-server.Failure():
 	}
-	if errors.Is(err, metadata.ErrRemoved) {
+	if errors.Is(err, mapsync.ErrRemoved) {
 		config.Logger.Info(err.Error())
 		server.ReportRemoval(ctx, c.Name)
 		err = nil
@@ -149,8 +150,8 @@ func (c *serverCommand) checkFlags(ctx context.Context) error {
 	switch {
 	case !nodeNamePattern.MatchString(c.Name):
 		return fmt.Errorf("--name is %q, expected 1 to 128 letters, digits, dots, hyphens or underscores", c.Name)
-	case c.Shards < 0 || c.Shards > metadata.MaxShardCount:
-		return fmt.Errorf("--shards is %d, expected 1 to %d", c.Shards, metadata.MaxShardCount)
+	case c.Shards < 0 || c.Shards > clustermap.MaxShardCount:
+		return fmt.Errorf("--shards is %d, expected 1 to %d", c.Shards, clustermap.MaxShardCount)
 	case c.MemoryLimit != 0 && c.MemoryLimit < node.MinMemoryLimit:
 		return fmt.Errorf("--memory-limit is %d bytes, expected at least %s", c.MemoryLimit, humanize.IBytes(node.MinMemoryLimit))
 	case c.SeriesLimit < 1:

@@ -14,7 +14,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 )
 
 type statusCommand struct {
@@ -48,19 +49,19 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 }
 
-func (c *statusCommand) checkHealth(status metadata.Status) error {
+func (c *statusCommand) checkHealth(status clusterstatus.Status) error {
 	if !c.Check && status.IsOnlyAtLimits() { // Only a rolling restart raises a limit, and each of its steps ends with --wait.
 		return nil
 	}
 	health := status.Health
 	isChecked := c.Check || c.Wait > 0 || c.AllowDegraded
-	if !isChecked || health == metadata.Healthy || health == metadata.Degraded && c.AllowDegraded {
+	if !isChecked || health == clusterstatus.Healthy || health == clusterstatus.Degraded && c.AllowDegraded {
 		return nil
 	}
 	return fmt.Errorf("the cluster is %s", health)
 }
 
-func (c *statusCommand) printStatus(status metadata.Status) error {
+func (c *statusCommand) printStatus(status clusterstatus.Status) error {
 	if c.JSON {
 		encoder := json.NewEncoder(os.Stdout)
 		encoder.SetIndent("", "  ")
@@ -82,7 +83,7 @@ func (c *statusCommand) printStatus(status metadata.Status) error {
 }
 
 // describeFormat names the cluster's format version and, during an upgrade, the nodes that hold it back.
-func describeFormat(status metadata.Status) string {
+func describeFormat(status clusterstatus.Status) string {
 	var awaitedNames []string
 	isUpgrading := false
 	for _, node := range status.Nodes {
@@ -99,7 +100,7 @@ func describeFormat(status metadata.Status) string {
 	return description
 }
 
-func printNodes(output io.Writer, status metadata.Status) error {
+func printNodes(output io.Writer, status clusterstatus.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tSTATE\tZONE\tHTTP ADDRESS\tREPLICAS\tLEADERS\tDATA\tFREE")
 	for _, node := range status.Nodes {
@@ -114,7 +115,7 @@ func printNodes(output io.Writer, status metadata.Status) error {
 	return table.Flush()
 }
 
-func printShards(output io.Writer, status metadata.Status) error {
+func printShards(output io.Writer, status clusterstatus.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nSHARD\tLEADER\tTERM\tCOMMIT\tSERIES\tDATA\tREPLICAS (STATE, MATCH INDEX)")
 	for _, shard := range status.ListGroups() {
@@ -126,7 +127,7 @@ func printShards(output io.Writer, status metadata.Status) error {
 		if shard.DiskBytes != nil {
 			diskSize = humanize.IBytes(uint64(*shard.DiskBytes))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%s\n", metadata.FormatShard(shard.ID), cmp.Or(shard.Leader, "-"), shard.Term,
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%s\n", clustermap.FormatShard(shard.ID), cmp.Or(shard.Leader, "-"), shard.Term,
 			shard.CommitIndex, formatOptional(shard.SeriesCount), diskSize, strings.Join(replicas, "  "))
 	}
 	return table.Flush()

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/replicaops"
 )
 
 type verifyCommand struct {
@@ -38,7 +38,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 			c.Shard = append(c.Shard, uint32(shard.ID))
 		}
 	}
-	results := make([]metadata.Verification, len(c.Shard))
+	results := make([]replicaops.Verification, len(c.Shard))
 	var urlMutex sync.Mutex                   // Guards c.URL.
 	c.onUnresponsive = func(baseURL string) { // The remaining shards try it last.
 		urlMutex.Lock()
@@ -54,7 +54,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 			flags := c.clientFlags
 			urlMutex.Unlock()
 			if err := flags.postWatched(ctx, fmt.Sprintf("/api/v1/shards/%d/verify", shard), nil, &results[index]); err != nil {
-				results[index].Replicas = []metadata.ReplicaDigest{{Node: "any replica", Error: err.Error()}}
+				results[index].Replicas = []replicaops.ReplicaDigest{{Node: "any replica", Error: err.Error()}}
 			}
 			if c.Verbose || hasDifferentDigests(results[index]) {
 				fmt.Print(formatDigests(shard, results[index]))
@@ -84,7 +84,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func hasDifferentDigests(result metadata.Verification) bool {
+func hasDifferentDigests(result replicaops.Verification) bool {
 	digests := map[string]bool{}
 	for _, replica := range result.Replicas {
 		digests[replica.Digest] = true
@@ -93,7 +93,7 @@ func hasDifferentDigests(result metadata.Verification) bool {
 	return len(digests) > 1
 }
 
-func formatDigests(shard uint32, result metadata.Verification) string {
+func formatDigests(shard uint32, result replicaops.Verification) string {
 	details := fmt.Sprintf("shard %d at index %d:\n", shard, result.Index)
 	for _, replica := range result.Replicas {
 		details += fmt.Sprintf("  %s: %s%s\n", replica.Node, replica.Digest, replica.Error)
@@ -102,7 +102,7 @@ func formatDigests(shard uint32, result metadata.Verification) string {
 }
 
 // formatMissingDigests returns one line for each node that gave no digest for some shard, with its first error.
-func formatMissingDigests(shards []uint32, results []metadata.Verification) string {
+func formatMissingDigests(shards []uint32, results []replicaops.Verification) string {
 	shardsByNode := map[string][]string{}
 	firstErrors := map[string]string{}
 	for index, result := range results {

@@ -8,7 +8,7 @@ import (
 	"net/url"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/recovery"
 )
 
 type nodeVouchCommand struct {
@@ -49,21 +49,21 @@ func (c *nodeVouchCommand) Run(ctx context.Context) error {
 
 // requestVouch lists the waiting replicas. With --confirm, it then vouches for the listed processes only, so that
 // a delayed request cannot vouch for a later start of a node, on another disk.
-func (c *nodeVouchCommand) requestVouch(ctx context.Context) (result metadata.VouchAllResult, err error) {
+func (c *nodeVouchCommand) requestVouch(ctx context.Context) (result recovery.VouchAllResult, err error) {
 	form := url.Values{}
 	send := func(node clientFlags) error {
 		if c.All {
-			result = metadata.VouchAllResult{}
+			result = recovery.VouchAllResult{}
 			return node.exchangeJSON(ctx, http.MethodPost, "/api/v1/vouch", form, operationTimeout, &result)
 		}
-		result.Nodes = []metadata.VouchResult{{Node: c.Node}}
+		result.Nodes = []recovery.VouchResult{{Node: c.Node}}
 		return node.exchangeJSON(ctx, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(c.Node)+"/vouch", form, operationTimeout, &result.Nodes[0])
 	}
 	if err := c.tryURLs(ctx, send); err != nil || !c.Confirm || len(result.Nodes) == 0 {
 		return result, err
 	}
 	form.Set("confirm", "true")
-	isBound := !slices.ContainsFunc(result.Nodes, func(node metadata.VouchResult) bool { return node.ProcessID == "" })
+	isBound := !slices.ContainsFunc(result.Nodes, func(node recovery.VouchResult) bool { return node.ProcessID == "" })
 	if isBound {
 		for _, node := range result.Nodes {
 			form.Add("process_id", node.ProcessID)
@@ -73,7 +73,7 @@ func (c *nodeVouchCommand) requestVouch(ctx context.Context) (result metadata.Vo
 	return result, err
 }
 
-func printVouchResults(results []metadata.VouchResult) (vouchedCount, refusedCount int) {
+func printVouchResults(results []recovery.VouchResult) (vouchedCount, refusedCount int) {
 	for _, result := range results {
 		vouchedCount += len(result.Shards)
 		switch {

@@ -18,7 +18,9 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/backup"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/internal/cluster/membership"
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
@@ -113,9 +115,12 @@ func Open(config Config) (_ *Node, err error) {
 	n.closers = append(n.closers, n.transport)
 	origin := config.Restore.describeOrigin()
 	n.Agent, err = metadata.NewAgent(metadata.Config{
-		Self: self, Seeds: config.Seeds, ShardCount: config.ShardCount, ShardKey: config.ShardKey, LocalityKey: config.LocalityKey, HealDelay: config.HealDelay,
+		Self: self, Seeds: config.Seeds, HealDelay: config.HealDelay,
 		FS: vfs.OS, Directory: config.DataDirectory, Transport: n.transport, Registerer: n.Registry, Logger: config.Logger,
-		Origin: origin, CreationDelay: metadata.DefaultCreationDelay,
+		Cluster: membership.Config{
+			ShardCount: config.ShardCount, ShardKey: config.ShardKey, LocalityKey: config.LocalityKey,
+			Origin: origin, CreationDelay: membership.DefaultCreationDelay,
+		},
 	})
 	if err == nil && n.Agent.Map() == nil {
 		err = checkNoReplicaData(config.DataDirectory)
@@ -126,14 +131,14 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Tokens = security.NewTokenStore(n.Agent, config.PeerTLS != nil)
+	n.Tokens = security.NewTokenStore(n.Agent.Records(), config.PeerTLS != nil)
 	n.registerCertificateMetrics()
 	n.Registry.MustRegister(config.Memory, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return n, nil
 }
 
-func describeSelf(config Config) (self metadata.Node, err error) {
-	self = metadata.Node{
+func describeSelf(config Config) (self clustermap.Node, err error) {
+	self = clustermap.Node{
 		Name: config.Name, Zone: config.Zone, Host: config.Host,
 		PeerAddress: config.AdvertisedPeerAddress, HTTPAddress: config.AdvertisedHTTPAddress,
 	}
@@ -148,7 +153,7 @@ func describeSelf(config Config) (self metadata.Node, err error) {
 
 // Start waits until the node is a member of a cluster, and opens its replicas.
 func (n *Node) Start(ctx context.Context) error {
-	if err := n.Agent.Bootstrap(ctx); err != nil {
+	if err := n.Agent.Member.Bootstrap(ctx); err != nil {
 		return err
 	}
 	if err := n.completeRestore(ctx); err != nil {
@@ -167,9 +172,9 @@ func (n *Node) Start(ctx context.Context) error {
 		restoredClusterID = clusterMap.ClusterID
 	}
 	n.Engine, err = engine.Start(engine.Config{
-		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
+		ReadPlacement: n.Agent.Syncer.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
-		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm,
+		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.Member.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm,
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id), HasCompleteOmissions: clusterMap.HasCompleteOmissions,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, ScaleDown: config.ScaleDown, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,
@@ -180,16 +185,17 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	n.Agent.Attach(n.Engine)
 	findShardNodes := func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) }
+	listNodeIDs := func() []topology.NodeID { return n.Agent.Map().ListNodeIDs() }
 	n.Router, n.directoryServer = directory.Start(directory.Config{
 		Layout: clusterMap.Layout(), Node: id, RestoredClusterID: restoredClusterID,
 		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Memory: config.Memory, Logger: config.Logger,
 	}, directory.NodeConfig{
-		Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, Nodes: n.listNodeIDs, Registerer: n.Registry,
+		Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, Nodes: listNodeIDs, Registerer: n.Registry,
 	})
 	n.Agent.AttachDirectory(n.directoryServer.IsFull)
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
-		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[metadata.RestoredFromRecordKey],
+		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[clustermap.RestoredFromRecordKey],
 		RetentionFloor: func() int64 { return n.Retention.ReadingsFloor() },
 	})
 	n.Queries = query.NewService(query.Config{
@@ -199,7 +205,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Queue:        queue, Memory: config.Memory, Registerer: n.Registry,
 	})
 	n.Retention = retention.NewService(retention.Config{
-		Cluster: n.Agent, Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
+		Cluster: n.Agent.Records(), Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
 		Format: n.Agent.Format(), ReadUptime: wal.ReadUptime, FS: vfs.OS, ClockPath: filepath.Join(config.DataDirectory, "retention-clock"),
 	})
 	n.Agent.AttachRetention(n.Retention.GetProblem)
@@ -208,7 +214,7 @@ func (n *Node) Start(ctx context.Context) error {
 	return nil
 }
 
-// Run returns nil when ctx ends, and an error such as metadata.ErrRemoved if the node must stop earlier.
+// Run returns nil when ctx ends, and an error such as mapsync.ErrRemoved if the node must stop earlier.
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -233,13 +239,4 @@ func (n *Node) Close() error {
 		err = errors.Join(err, closer.Close())
 	}
 	return err
-}
-
-func (n *Node) listNodeIDs() []topology.NodeID {
-	nodes := n.Agent.Map().Nodes
-	ids := make([]topology.NodeID, len(nodes))
-	for index := range nodes {
-		ids[index] = nodes[index].ID
-	}
-	return ids
 }

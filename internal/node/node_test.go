@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/replication/wal/waltest"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
@@ -72,14 +72,14 @@ func TestRecordsAreReplicatedAndSaved(t *testing.T) {
 	for _, n := range nodes {
 		isDelivered := make(chan struct{})
 		markDelivered := sync.OnceFunc(func() { close(isDelivered) })
-		n.Agent.Subscribe(func(current *metadata.Map) {
+		n.Agent.Cache.Subscribe(func(current *clustermap.Map) {
 			if current.Records["counter"] == expected {
 				markDelivered()
 			}
 		})
 		clients.Go(func() {
 			for range incrementCount {
-				err := n.Agent.UpdateRecord(t.Context(), "counter", func(previous string) (string, error) {
+				err := n.Agent.Updates.UpdateRecord(t.Context(), "counter", func(previous string) (string, error) {
 					count, err := strconv.Atoi(cmp.Or(previous, "0"))
 					return strconv.Itoa(count + 1), err
 				})
@@ -96,7 +96,7 @@ func TestRecordsAreReplicatedAndSaved(t *testing.T) {
 		})
 	}
 	clients.Wait()
-	err := nodes[0].Agent.UpdateRecord(t.Context(), "large", func(string) (string, error) { return strings.Repeat("x", 2<<20), nil })
+	err := nodes[0].Agent.Updates.UpdateRecord(t.Context(), "large", func(string) (string, error) { return strings.Repeat("x", 2<<20), nil })
 	if err == nil || !strings.Contains(err.Error(), "above the limit") {
 		t.Errorf("oversized record: error = %v", err)
 	}

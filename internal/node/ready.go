@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
@@ -30,17 +30,17 @@ type leaderProbe struct {
 // and none of its replicas is recovering, and otherwise the reason.
 func (n *Node) CheckReady(ctx context.Context) error {
 	if !n.isStarted.Load() {
-		return errors.New(n.Agent.WaitReason())
+		return errors.New(n.Agent.Member.WaitReason())
 	}
-	if err := n.Agent.CheckStale(); err != nil {
+	if err := n.Agent.Cache.CheckStale(); err != nil {
 		return err
 	}
 	for _, status := range n.Engine.Status() {
 		if status.HasDiverged {
-			return fmt.Errorf("the replica of shard %s has stopped; see sensorlog status", metadata.FormatShard(status.Shard))
+			return fmt.Errorf("the replica of shard %s has stopped; see sensorlog status", clustermap.FormatShard(status.Shard))
 		}
 		if status.IsRecovering {
-			return fmt.Errorf("the replica of shard %s is recovering; see sensorlog status", metadata.FormatShard(status.Shard))
+			return fmt.Errorf("the replica of shard %s is recovering; see sensorlog status", clustermap.FormatShard(status.Shard))
 		}
 	}
 	probe := n.lastProbe.Load()

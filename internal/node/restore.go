@@ -12,7 +12,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
+	"github.com/juniper-grid/sensorlog/internal/cluster/membership"
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -47,7 +49,7 @@ func IsRestoredFrom(dataDirectory, backupName string) bool {
 
 // ReadRestoredName returns the name of the backup from which the cluster of dataDirectory was created, or "".
 func ReadRestoredName(dataDirectory string) string {
-	name, _, _ := strings.Cut(metadata.ReadRestoredBackup(vfs.OS, dataDirectory), "/")
+	name, _, _ := strings.Cut(mapsync.ReadRestoredBackup(vfs.OS, dataDirectory), "/")
 	return name
 }
 
@@ -68,13 +70,13 @@ func (n *Node) saveRestoredLocation() {
 }
 
 // describeOrigin accepts a nil receiver. completeOrigin adds the other records.
-func (r *Restore) describeOrigin() metadata.Origin {
+func (r *Restore) describeOrigin() membership.Origin {
 	if r == nil {
-		return metadata.Origin{}
+		return membership.Origin{}
 	}
-	return metadata.Origin{
+	return membership.Origin{
 		Backup:  fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
-		Records: map[string]string{metadata.RestoredFromRecordKey: r.Manifest.ClusterID},
+		Records: map[string]string{clustermap.RestoredFromRecordKey: r.Manifest.ClusterID},
 		Term:    backup.GetRestoredTerm(),
 
 		HasCompleteOmissions: r.Manifest.HasCompleteOmissions,
@@ -95,7 +97,7 @@ func (n *Node) isRestoreIncomplete() (bool, error) {
 
 // prepareRestore marks an empty data directory that is to be restored, and refuses to serve a marked one.
 // It completes origin, which the Agent uses only from Bootstrap on.
-func (n *Node) prepareRestore(origin metadata.Origin) error {
+func (n *Node) prepareRestore(origin membership.Origin) error {
 	restore := n.config.Restore
 	if restore != nil && n.Agent.Map() == nil {
 		if err := vfs.WriteFileAtomically(vfs.OS, n.locateRestoreMarker(), nil); err != nil {
@@ -126,7 +128,7 @@ func (n *Node) prepareRestore(origin metadata.Origin) error {
 
 // completeOrigin reads a segment, so it follows the pin. The retention periods are not restored,
 // because they would remove an old backup's data as soon as the cluster runs.
-func (n *Node) completeOrigin(origin metadata.Origin) error {
+func (n *Node) completeOrigin(origin membership.Origin) error {
 	restore := n.config.Restore
 	directions, err := restore.Directory.ReadDirections(restore.Manifest)
 	if err != nil {
@@ -138,7 +140,7 @@ func (n *Node) completeOrigin(origin metadata.Origin) error {
 
 // offerAdminToken keeps a cluster without TLS from being open if the backed-up one was not. Restoring the old
 // tokens instead would revive those that were revoked after the backup. The secret is durable before any map has it.
-func (n *Node) offerAdminToken(origin metadata.Origin) error {
+func (n *Node) offerAdminToken(origin membership.Origin) error {
 	if !n.config.Restore.Manifest.RequiresTokens || n.config.PeerTLS != nil {
 		return nil
 	}
@@ -181,7 +183,7 @@ func (n *Node) completeRestore(ctx context.Context) error {
 		directory := replica.LocateDirectory(filepath.Join(n.config.DataDirectory, replicaDirectoryName), shard, topology.NewReplicaID(n.Agent.NodeID(), 0))
 		targets[shard] = backup.Target{FS: vfs.OS, Directory: directory, Founders: founders}
 	}
-	if !n.Agent.IsFoundingDisk() && checkNoReplicaData(n.config.DataDirectory) == nil {
+	if !n.Agent.Member.IsFoundingDisk() && checkNoReplicaData(n.config.DataDirectory) == nil {
 		// The cluster may have run since. With the backup's old state, an empty disk would pass for a current one.
 		clear(targets)
 		n.config.Logger.Warn("this is not the data directory with which the cluster was created, so it gets its replicas from its peers, not from the backup; " +
@@ -191,7 +193,7 @@ func (n *Node) completeRestore(ctx context.Context) error {
 		return err
 	}
 	reason := "restoring backup " + restore.Manifest.Name
-	n.Agent.SetWaitReason(reason)
+	n.Agent.Member.SetWaitReason(reason)
 	n.config.Logger.Info(reason)
 	if err := restore.Directory.Restore(ctx, restore.Manifest, targets); err != nil {
 		return fmt.Errorf("%s: %w", reason, err)

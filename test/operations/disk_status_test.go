@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
@@ -22,18 +22,18 @@ func TestStatusNamesAFailedDiskUntilItWorks(t *testing.T) {
 	}
 	setFileSizeLimit(0)
 	writeBatch(t, cluster, healthy, 0)
-	waitForStatus(cluster, healthy, "the status names the disk", func(status metadata.Status) error {
-		isNamed := slices.ContainsFunc(status.Problems, func(problem metadata.Problem) bool {
+	waitForStatus(cluster, healthy, "the status names the disk", func(status clusterstatus.Status) error {
+		isNamed := slices.ContainsFunc(status.Problems, func(problem clusterstatus.Problem) bool {
 			return strings.Contains(problem.Condition, "disk is full, failed or stalled") && slices.Equal(problem.Subjects, []string{failing.Name})
 		})
-		if !isNamed || status.Health == metadata.Healthy || strings.Contains(fmt.Sprint(status.Problems), "No action") {
+		if !isNamed || status.Health == clusterstatus.Healthy || strings.Contains(fmt.Sprint(status.Problems), "No action") {
 			return fmt.Errorf("health %s, problems %v", status.Health, status.Problems)
 		}
 		return nil
 	})
 	setFileSizeLimit(unix.RLIM_INFINITY)
-	waitForStatus(cluster, healthy, "the cluster is healthy", func(status metadata.Status) error {
-		if status.Health != metadata.Healthy {
+	waitForStatus(cluster, healthy, "the cluster is healthy", func(status clusterstatus.Status) error {
+		if status.Health != clusterstatus.Healthy {
 			return fmt.Errorf("problems %v", status.Problems)
 		}
 		return nil

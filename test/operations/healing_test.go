@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
@@ -22,7 +22,7 @@ func TestStalledMoveIsCanceledAndRetried(t *testing.T) {
 	target := cluster.AddNode()
 	waitUntilBalanced(cluster, founders[0], 4)
 	requireSuccess(t, founders[0], "node", "drain", target.Name)
-	status := waitForStatus(cluster, founders[0], "the new node is empty", func(status metadata.Status) error { return checkRebuilt(status, target.Name) })
+	status := waitForStatus(cluster, founders[0], "the new node is empty", func(status clusterstatus.Status) error { return checkRebuilt(status, target.Name) })
 	// The target answers the controller, and no other leader.
 	controller := cluster.Node(status.Metadata.Leader)
 	cluster.Partition([]*harness.Node{target}, slices.DeleteFunc(slices.Clone(founders), func(node *harness.Node) bool { return node == controller }))
@@ -47,7 +47,7 @@ func TestDrainFinishesWhileAnotherVoterIsDead(t *testing.T) {
 		_, err := client.Run("node", "drain", drained.Name)
 		return err
 	})
-	waitForStatus(cluster, client, "both nodes hold no replica", func(status metadata.Status) error {
+	waitForStatus(cluster, client, "both nodes hold no replica", func(status clusterstatus.Status) error {
 		return errors.Join(checkRebuilt(status, drained.Name), checkRebuilt(status, dead.Name))
 	})
 	writer.finishAndCheck(client)
@@ -67,7 +67,7 @@ func TestNearlyFullNodeMovesItsReplicasAndReceivesThemAgain(t *testing.T) {
 	if err := os.WriteFile(fillerPath, make([]byte, 384<<20), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	waitForStatus(cluster, client, "the nearly full node holds no replica", func(status metadata.Status) error { return checkRebuilt(status, small.Name) })
+	waitForStatus(cluster, client, "the nearly full node holds no replica", func(status clusterstatus.Status) error { return checkRebuilt(status, small.Name) })
 	if err := os.Remove(fillerPath); err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +84,7 @@ func TestNodeWithMoreCoresReceivesMoreReplicas(t *testing.T) {
 	for _, node := range cluster.Nodes[1:] {
 		node.Start("GOMAXPROCS=1")
 	}
-	waitForStatus(cluster, cluster.Nodes[0], "replicas follow cores", func(status metadata.Status) error {
+	waitForStatus(cluster, cluster.Nodes[0], "replicas follow cores", func(status clusterstatus.Status) error {
 		if len(status.Nodes) != 5 || status.Nodes[0].ReplicaCount < 11 {
 			return fmt.Errorf("nodes %+v, expected a third of the 36 replicas on the first", status.Nodes)
 		}

@@ -10,7 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -114,13 +115,13 @@ func requireFailure(t *testing.T, node *harness.Node, expected string, arguments
 	}
 }
 
-func waitForStatus(cluster *harness.Cluster, node *harness.Node, description string, check func(metadata.Status) error) (status metadata.Status) {
+func waitForStatus(cluster *harness.Cluster, node *harness.Node, description string, check func(clusterstatus.Status) error) (status clusterstatus.Status) {
 	cluster.WaitUntil(description, func() error {
 		body, err := node.Get("/api/v1/cluster")
 		if err != nil {
 			return err
 		}
-		status = metadata.Status{}
+		status = clusterstatus.Status{}
 		if err := json.Unmarshal([]byte(body), &status); err != nil {
 			return err
 		}
@@ -130,12 +131,12 @@ func waitForStatus(cluster *harness.Cluster, node *harness.Node, description str
 }
 
 // waitUntilBalanced waits for nodeCount healthy nodes with even replica counts.
-func waitUntilBalanced(cluster *harness.Cluster, node *harness.Node, nodeCount int) metadata.Status {
-	return waitForStatus(cluster, node, fmt.Sprintf("%d nodes are balanced", nodeCount), func(status metadata.Status) error {
+func waitUntilBalanced(cluster *harness.Cluster, node *harness.Node, nodeCount int) clusterstatus.Status {
+	return waitForStatus(cluster, node, fmt.Sprintf("%d nodes are balanced", nodeCount), func(status clusterstatus.Status) error {
 		if problems := status.FindProblems(); len(problems) > 0 || len(status.Nodes) != nodeCount {
 			return fmt.Errorf("%d nodes with problems %+v", len(status.Nodes), problems)
 		}
-		least := metadata.ReplicationFactor * len(status.Shards) / nodeCount
+		least := clustermap.ReplicationFactor * len(status.Shards) / nodeCount
 		for _, node := range status.Nodes {
 			if node.ReplicaCount < least || node.ReplicaCount > least+1 {
 				return fmt.Errorf("%s has %d replicas, expected %d or %d", node.Name, node.ReplicaCount, least, least+1)
@@ -146,15 +147,15 @@ func waitUntilBalanced(cluster *harness.Cluster, node *harness.Node, nodeCount i
 }
 
 // checkRebuilt returns an error unless every group has three current replicas, none of them on excluded.
-func checkRebuilt(status metadata.Status, excluded string) error {
+func checkRebuilt(status clusterstatus.Status, excluded string) error {
 	for _, shard := range status.ListGroups() {
 		currentCount := 0
 		for _, replica := range shard.Replicas {
-			if replica.Node != excluded && (replica.State == metadata.ReplicaLeader || replica.State == metadata.ReplicaFollower) {
+			if replica.Node != excluded && (replica.State == clusterstatus.ReplicaLeader || replica.State == clusterstatus.ReplicaFollower) {
 				currentCount++
 			}
 		}
-		if currentCount != metadata.ReplicationFactor || len(shard.Replicas) != currentCount || shard.MovingTo != "" {
+		if currentCount != clustermap.ReplicationFactor || len(shard.Replicas) != currentCount || shard.MovingTo != "" {
 			return fmt.Errorf("shard %+v", shard)
 		}
 	}

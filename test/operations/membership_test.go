@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/internal/replication/wal/waltest"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -76,7 +76,7 @@ func TestDeadNodeIsRebuiltAndMayReturn(t *testing.T) {
 	failedNode, client := cluster.Nodes[0], cluster.Nodes[3]
 	writer := startStrictWriter(t, client.URL)
 	failedNode.Kill()
-	waitForStatus(cluster, client, "the replicas are rebuilt", func(status metadata.Status) error { return checkRebuilt(status, failedNode.Name) })
+	waitForStatus(cluster, client, "the replicas are rebuilt", func(status clusterstatus.Status) error { return checkRebuilt(status, failedNode.Name) })
 	// The node returns with replicas that are no longer members, drops them, and receives new ones.
 	failedNode.Start()
 	waitUntilBalanced(cluster, client, 4)
@@ -115,8 +115,8 @@ func TestMovesResumeAfterControllerAndTargetFail(t *testing.T) {
 	}
 	targets := []*harness.Node{cluster.AddNode(), cluster.AddNode(), cluster.AddNode()}
 	for round := range 3 {
-		status := waitForStatus(cluster, cluster.Nodes[0], "a move is in progress", func(status metadata.Status) error {
-			if status.Metadata.Leader == "" || !slices.ContainsFunc(status.Shards, func(shard metadata.ShardStatus) bool { return shard.MovingTo != "" }) {
+		status := waitForStatus(cluster, cluster.Nodes[0], "a move is in progress", func(status clusterstatus.Status) error {
+			if status.Metadata.Leader == "" || !slices.ContainsFunc(status.Shards, func(shard clusterstatus.ShardStatus) bool { return shard.MovingTo != "" }) {
 				return errors.New("no controller or no move")
 			}
 			return nil
@@ -140,8 +140,8 @@ func TestDataPathWorksWithoutMetadataGroup(t *testing.T) {
 	for _, node := range cluster.Nodes[3:] {
 		node.Kill()
 	}
-	waitForStatus(cluster, cluster.Nodes[0], "the metadata group is down", func(status metadata.Status) error {
-		if slices.ContainsFunc(status.Metadata.Replicas, func(replica metadata.ReplicaStatus) bool { return replica.State != metadata.ReplicaDown }) {
+	waitForStatus(cluster, cluster.Nodes[0], "the metadata group is down", func(status clusterstatus.Status) error {
+		if slices.ContainsFunc(status.Metadata.Replicas, func(replica clusterstatus.ReplicaStatus) bool { return replica.State != clusterstatus.ReplicaDown }) {
 			return fmt.Errorf("metadata group %+v", status.Metadata)
 		}
 		return nil
@@ -164,7 +164,7 @@ func TestDataPathWorksWithoutMetadataGroup(t *testing.T) {
 	requireBatches(t, cluster.Nodes[0], 4)
 
 	cluster.StartStoppedNodes()
-	waitForStatus(cluster, cluster.Nodes[5], "the map has the new address", func(status metadata.Status) error {
+	waitForStatus(cluster, cluster.Nodes[5], "the map has the new address", func(status clusterstatus.Status) error {
 		if actual := status.Nodes[1].PeerAddress; actual != moved.Flags[1] {
 			return fmt.Errorf("peer address is %s", actual)
 		}
@@ -211,7 +211,7 @@ func TestForcedRecoveryAfterLostMajority(t *testing.T) {
 	}
 	cluster.Nodes[0].Kill()
 	cluster.Nodes[1].Kill()
-	waitForStatus(cluster, survivor, "no group has a leader", func(status metadata.Status) error {
+	waitForStatus(cluster, survivor, "no group has a leader", func(status clusterstatus.Status) error {
 		if status.CountLeaders() > 0 || status.Metadata.Leader != "" {
 			return errors.New(status.Summarize())
 		}
@@ -220,7 +220,7 @@ func TestForcedRecoveryAfterLostMajority(t *testing.T) {
 	requireFailure(t, survivor, "is lost, even if it was acknowledged", "node", "force-recovery")
 	requireSuccess(t, survivor, "node", "force-recovery", "--confirm")
 	writeBatch(t, cluster, survivor, 1)
-	waitForStatus(cluster, survivor, "the map shows the recovery", func(status metadata.Status) error {
+	waitForStatus(cluster, survivor, "the map shows the recovery", func(status clusterstatus.Status) error {
 		if expected := uint64(1 + len(status.ListGroups())); status.MapVersion < expected {
 			return fmt.Errorf("map version is %d, expected %d", status.MapVersion, expected)
 		}
@@ -228,7 +228,7 @@ func TestForcedRecoveryAfterLostMajority(t *testing.T) {
 	})
 	// Against the advice, both given-up nodes return with their disks, and elect leaders of the old epoch.
 	cluster.StartStoppedNodes()
-	waitForStatus(cluster, survivor, "the replicas are rebuilt", func(status metadata.Status) error { return checkRebuilt(status, "") })
+	waitForStatus(cluster, survivor, "the replicas are rebuilt", func(status clusterstatus.Status) error { return checkRebuilt(status, "") })
 	cluster.WaitUntilReady()
 	survivor.Kill()
 	writeBatch(t, cluster, cluster.Nodes[0], 2)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/client"
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -61,7 +61,7 @@ func TestUniqueTagIsRefusedNamedAndDeleted(t *testing.T) {
 	})
 	absent.Start()
 	cluster.WaitUntilCaughtUp()
-	waitForStatus(cluster, first, "only the real series remain", func(status metadata.Status) error {
+	waitForStatus(cluster, first, "only the real series remain", func(status clusterstatus.Status) error {
 		for _, node := range cluster.Nodes {
 			if sizeBytes := node.ReadMetric(`sensorlog_memory_used_bytes{class="series"}`); sizeBytes == 0 || sizeBytes > 1<<20 {
 				return fmt.Errorf("the series of %s take %.0f bytes", node.Name, sizeBytes)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -12,14 +12,14 @@ import (
 // stopMetadataMajority kills a majority of the metadata group that leaves every data shard its own.
 func stopMetadataMajority(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
-	status := readJSON[metadata.Status](t, cluster.Nodes[0], "/api/v1/cluster")
-	hasStoppedReplica := func(shard metadata.ShardStatus) bool {
-		return slices.ContainsFunc(shard.Replicas, func(replica metadata.ReplicaStatus) bool { return !cluster.Node(replica.Node).IsRunning() })
+	status := readJSON[clusterstatus.Status](t, cluster.Nodes[0], "/api/v1/cluster")
+	hasStoppedReplica := func(shard clusterstatus.ShardStatus) bool {
+		return slices.ContainsFunc(shard.Replicas, func(replica clusterstatus.ReplicaStatus) bool { return !cluster.Node(replica.Node).IsRunning() })
 	}
 	remainingCount := len(status.Metadata.Replicas)/2 + 1
 	for _, member := range status.Metadata.Replicas {
-		isNeeded := slices.ContainsFunc(status.Shards, func(shard metadata.ShardStatus) bool {
-			return hasStoppedReplica(shard) && slices.ContainsFunc(shard.Replicas, func(replica metadata.ReplicaStatus) bool { return replica.Node == member.Node })
+		isNeeded := slices.ContainsFunc(status.Shards, func(shard clusterstatus.ShardStatus) bool {
+			return hasStoppedReplica(shard) && slices.ContainsFunc(shard.Replicas, func(replica clusterstatus.ReplicaStatus) bool { return replica.Node == member.Node })
 		})
 		if remainingCount > 0 && !isNeeded {
 			cluster.Node(member.Node).Kill()

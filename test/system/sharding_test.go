@@ -14,8 +14,8 @@ import (
 
 	goclient "github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
@@ -73,7 +73,7 @@ func TestHistoryWithGrowingFarms(t *testing.T) {
 	findLeader := func() *harness.Node {
 		var leader string
 		cluster.WaitUntil("the metadata group has a leader", func() error {
-			leader = readJSON[metadata.Status](t, cluster.Nodes[0], "/api/v1/cluster").Metadata.Leader
+			leader = readJSON[clusterstatus.Status](t, cluster.Nodes[0], "/api/v1/cluster").Metadata.Leader
 			if leader == "" {
 				return fmt.Errorf("no leader after %v", recorder.Now())
 			}
@@ -116,13 +116,13 @@ func TestHistoryWithGrowingFarms(t *testing.T) {
 func TestKnownTurbinesNeedNoDirectory(t *testing.T) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Nodes: 7, Shards: 2, Flags: []string{"--group-size", "4"}})
-	status := readJSON[metadata.Status](t, cluster.Nodes[0], "/api/v1/cluster")
+	status := readJSON[clusterstatus.Status](t, cluster.Nodes[0], "/api/v1/cluster")
 	writeUntilAcknowledged(cluster, cluster.Nodes[0], "first", formatFarmLines("north", 0, 8, 1))
 	// Of the metadata group, a majority is stopped that leaves every data shard its own.
 	stoppedCounts, stopped := map[string]int{}, []*harness.Node{}
 	for _, member := range status.Metadata.Replicas {
-		shards := slices.DeleteFunc(slices.Clone(status.Shards), func(shard metadata.ShardStatus) bool {
-			return !slices.ContainsFunc(shard.Replicas, func(replica metadata.ReplicaStatus) bool { return replica.Node == member.Node })
+		shards := slices.DeleteFunc(slices.Clone(status.Shards), func(shard clusterstatus.ShardStatus) bool {
+			return !slices.ContainsFunc(shard.Replicas, func(replica clusterstatus.ReplicaStatus) bool { return replica.Node == member.Node })
 		})
 		if name := fmt.Sprint(shards); len(stopped) < 2 && (len(shards) == 0 || stoppedCounts[name] == 0) {
 			stoppedCounts[name]++
@@ -303,7 +303,7 @@ func TestEmptyLocalityKeyHashesForGood(t *testing.T) {
 	node := cluster.Nodes[0]
 	requireWrite(t, node, "", formatFarmLines("north", 0, 50, 1), http.StatusNoContent)
 	requireValues(t, cluster, node, `{farm="north"}`, 50, 1)
-	status := readJSON[metadata.Status](t, node, "/api/v1/cluster")
+	status := readJSON[clusterstatus.Status](t, node, "/api/v1/cluster")
 	if _, err := node.Run("directory"); err == nil || status.LocalityKey != "" {
 		t.Errorf("the cluster has locality key %q and directory error %v, expected neither a key nor a directory", status.LocalityKey, err)
 	}

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
@@ -22,10 +22,10 @@ import (
 type delayedCluster struct {
 	groupDelay, peerDelay time.Duration
 	records               map[string]string
-	observe               func(*metadata.Map)
+	observe               func(*clustermap.Map)
 }
 
-func (c *delayedCluster) Subscribe(observe func(*metadata.Map)) { c.observe = observe }
+func (c *delayedCluster) Subscribe(observe func(*clustermap.Map)) { c.observe = observe }
 func (c *delayedCluster) RefreshMap(ctx context.Context) error {
 	return c.deliverMap(ctx, c.groupDelay)
 }
@@ -37,7 +37,7 @@ func (*delayedCluster) ReplicateMap(context.Context) []string { return nil }
 
 func (c *delayedCluster) UpdateRecord(_ context.Context, key string, change func(string) (string, error)) (err error) {
 	c.records[key], err = change(c.records[key])
-	c.observe(&metadata.Map{Records: c.records})
+	c.observe(&clustermap.Map{Records: c.records})
 	return err
 }
 
@@ -48,7 +48,7 @@ func (c *delayedCluster) ChangeRecord(ctx context.Context, _, key string, change
 func (c *delayedCluster) deliverMap(ctx context.Context, delay time.Duration) error {
 	select {
 	case <-time.After(delay):
-		c.observe(&metadata.Map{Records: c.records})
+		c.observe(&clustermap.Map{Records: c.records})
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

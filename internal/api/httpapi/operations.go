@@ -10,7 +10,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/recovery"
+	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/node"
@@ -33,29 +36,29 @@ func registerHealthRoutes(routes *routeTable, n *node.Node) {
 func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *security.TokenStore) {
 	// Writers use the status to send each batch to its leader.
 	routes.addNative("GET /api/v1/cluster", roleRead|roleWrite, nil, func(response http.ResponseWriter, request *http.Request) {
-		status := agent.CollectStatus(request.Context())
+		status := agent.Status.Collect(request.Context())
 		status.RequiresTokens = tokens.IsRequired()
 		writeJSON(response, http.StatusOK, status)
 	})
 	registerPreconditionRoute(routes, agent)
-	for action, state := range map[string]metadata.NodeState{
-		"drain": metadata.NodeDraining, "remove": metadata.NodeLeaving, "activate": metadata.NodeActive,
+	for action, state := range map[string]clustermap.NodeState{
+		"drain": clustermap.NodeDraining, "remove": clustermap.NodeLeaving, "activate": clustermap.NodeActive,
 	} {
 		routes.addMapChange("POST /api/v1/nodes/{name}/"+action, nil, func(response http.ResponseWriter, request *http.Request) {
-			err := agent.SetNodeState(request.Context(), request.PathValue("name"), state)
+			err := agent.Updates.SetNodeState(request.Context(), request.PathValue("name"), state)
 			writeResult(response, map[string]any{"state": state, "map_version": agent.Map().Version}, err)
 		})
 	}
 	routes.addNative("POST /api/v1/nodes/{name}/vouch", roleAdmin, []string{"process_id", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
-		result, err := agent.Vouch(request.Context(), request.PathValue("name"), request.FormValue("confirm") == "true", request.Form["process_id"])
+		result, err := agent.Recovery.Vouch(request.Context(), request.PathValue("name"), request.FormValue("confirm") == "true", request.Form["process_id"])
 		writeResult(response, result, err)
 	})
 	routes.addNative("POST /api/v1/vouch", roleAdmin, []string{"process_id", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
-		result, err := agent.VouchAll(request.Context(), request.FormValue("confirm") == "true", request.Form["process_id"])
+		result, err := agent.Recovery.VouchAll(request.Context(), request.FormValue("confirm") == "true", request.Form["process_id"])
 		writeResult(response, result, err)
 	})
 	routes.addNative("POST /api/v1/force-recovery", roleAdmin, []string{"confirm", "listing"}, func(response http.ResponseWriter, request *http.Request) {
-		var listing []metadata.ForcedRecovery
+		var listing []recovery.ForcedRecovery
 		if request.Form.Has("listing") {
 			if err := json.Unmarshal([]byte(request.FormValue("listing")), &listing); err != nil {
 				writeError(response, http.StatusBadRequest, "invalid", "parameter listing is not the shards of an earlier response: "+err.Error())
@@ -68,7 +71,7 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *se
 				"so the recovered cluster would admit everyone. Keep clients away from the nodes, repeat the command without a token, and then create new tokens")
 			return
 		}
-		result, err := agent.ForceRecovery(request.Context(), isConfirmed, listing)
+		result, err := agent.Recovery.ForceRecovery(request.Context(), isConfirmed, listing)
 		writeResult(response, result, err)
 	})
 	routes.addNative("POST /api/v1/shards/{id}/verify", roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
@@ -77,14 +80,14 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *se
 			writeError(response, http.StatusBadRequest, "invalid", fmt.Sprintf("shard ID %q is not a number", request.PathValue("id")))
 			return
 		}
-		result, err := agent.VerifyShard(request.Context(), topology.ShardID(shard))
+		result, err := agent.Replicas.VerifyShard(request.Context(), topology.ShardID(shard))
 		writeResult(response, result, err)
 	})
 }
 
 // writeResult sends result, or 409 for a refusal, or 503 for any other error.
 func writeResult(response http.ResponseWriter, result any, err error) {
-	if _, isRefusal := errors.AsType[*metadata.RefusalError](err); isRefusal {
+	if _, isRefusal := errors.AsType[*rpc.RefusalError](err); isRefusal {
 		writeError(response, http.StatusConflict, "conflict", err.Error())
 	} else if errors.Is(err, security.ErrInvalidToken) {
 		writeError(response, http.StatusUnauthorized, "unauthorized", err.Error())

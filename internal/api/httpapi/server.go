@@ -59,7 +59,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	routes := &routeTable{}
 	registerHealthRoutes(routes, n)
 	routes.add("/", rolePublic, func(response http.ResponseWriter, _ *http.Request) {
-		writeRejection(response, n.Agent.WaitReason())
+		writeRejection(response, n.Agent.Member.WaitReason())
 	})
 	s.setRoutes(routes)
 	go func() {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
 )
 
 // maxNoticeDelay is the longest delay that leaves a single node healthy. An upgrade alone causes up to a day.
@@ -26,11 +26,11 @@ type missingClockError struct{ error }
 // checkedProblem is the result of updateProblem for settings.
 type checkedProblem struct {
 	settings settings
-	problem  metadata.RetentionProblem
+	problem  observation.RetentionProblem
 }
 
 // GetProblem returns what keeps the floors from rising until an operator acts. It does no I/O, and is meant for the leader of the metadata group.
-func (s *Service) GetProblem() metadata.RetentionProblem {
+func (s *Service) GetProblem() observation.RetentionProblem {
 	current := *s.current.Load()
 	if err := current.checkEpoch(s.config.Cluster.Map().Epoch()); err != nil {
 		return describeProblem(err)
@@ -38,7 +38,7 @@ func (s *Service) GetProblem() metadata.RetentionProblem {
 	if checked := s.checked.Load(); checked != nil && checked.settings == current {
 		return checked.problem
 	}
-	return metadata.RetentionProblem{}
+	return observation.RetentionProblem{}
 }
 
 // updateProblem always returns nil, since advanceFloors logs the same warning.
@@ -53,13 +53,13 @@ func (s *Service) updateProblem(ctx context.Context) error {
 }
 
 // describeProblem ignores a missing clock, because the status already names unreachable nodes.
-func describeProblem(warning error) metadata.RetentionProblem {
+func describeProblem(warning error) observation.RetentionProblem {
 	if _, isMissing := errors.AsType[missingClockError](warning); warning == nil || isMissing {
-		return metadata.RetentionProblem{}
+		return observation.RetentionProblem{}
 	}
-	severity := metadata.SeverityWarning
+	severity := observation.SeverityWarning
 	if delay, isDelayed := errors.AsType[delayError](warning); isDelayed && delay.lead <= maxNoticeDelay {
-		severity = metadata.SeverityNotice
+		severity = observation.SeverityNotice
 	}
-	return metadata.RetentionProblem{Severity: severity, Message: warning.Error()}
+	return observation.RetentionProblem{Severity: severity, Message: warning.Error()}
 }

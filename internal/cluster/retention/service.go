@@ -11,7 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
@@ -27,10 +28,10 @@ const (
 	writeTimeout = 10 * time.Second
 )
 
-// Cluster holds the replicated record; see metadata.Agent.
+// Cluster holds the replicated record; see metadata.Records.
 type Cluster interface {
-	Map() *metadata.Map
-	Subscribe(observe func(*metadata.Map))
+	Map() *clustermap.Map
+	Subscribe(observe func(*clustermap.Map))
 	RefreshMap(ctx context.Context) error
 	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
 	ChangeRecord(ctx context.Context, subject, key string, change func(previous string) (string, error)) error
@@ -69,7 +70,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	s := &Service{config: config}
 	s.clock.config = &s.config
-	config.Cluster.Subscribe(func(clusterMap *metadata.Map) {
+	config.Cluster.Subscribe(func(clusterMap *clustermap.Map) {
 		decoded, err := decodeSettings(clusterMap.Records[RecordKey])
 		if err != nil {
 			config.Logger.Error("this node does not apply retention", "error", err)
@@ -121,7 +122,7 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 			next.HasDirections = true
 		}
 		if next.Rollups != Forever && (next.Readings == Forever || next.Readings > next.Rollups) {
-			return next, &metadata.RefusalError{Message: fmt.Sprintf(
+			return next, &rpc.RefusalError{Message: fmt.Sprintf(
 				"rollups would be kept for %v and readings for %v; rollups must be kept at least as long", next.Rollups, next.Readings)}
 		}
 		var err error

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
@@ -20,8 +20,8 @@ var noon = time.Date(2030, 6, 15, 12, 0, 0, 0, time.UTC)
 
 // testCluster has one shard, which the local node leads, and one metadata replica per clock.
 type testCluster struct {
-	clusterMap metadata.Map
-	observe    func(*metadata.Map)
+	clusterMap clustermap.Map
+	observe    func(*clustermap.Map)
 	clocks     []time.Time // A zero clock is an unreachable node.
 	shard      *store.Store
 	lastIndex  topology.LogIndex
@@ -36,7 +36,7 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &testCluster{shard: shard, clusterMap: metadata.Map{ShardCount: 1, Groups: make([]metadata.Group, 2), Records: map[string]string{}}}
+	c := &testCluster{shard: shard, clusterMap: clustermap.Map{ShardCount: 1, Groups: make([]clustermap.Group, 2), Records: map[string]string{}}}
 	for index := range nodeCount {
 		c.clocks = append(c.clocks, noon)
 		c.clusterMap.Groups[1].Replicas = append(c.clusterMap.Groups[1].Replicas, topology.ReplicaID(index+1))
@@ -58,9 +58,9 @@ func (c *testCluster) readClock(_ context.Context, node topology.NodeID) (time.T
 	return c.clocks[node-1], nil
 }
 
-func (c *testCluster) Map() *metadata.Map { return &c.clusterMap }
+func (c *testCluster) Map() *clustermap.Map { return &c.clusterMap }
 
-func (c *testCluster) Subscribe(observe func(*metadata.Map)) {
+func (c *testCluster) Subscribe(observe func(*clustermap.Map)) {
 	c.observe = observe
 	observe(c.Map())
 }

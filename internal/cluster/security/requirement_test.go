@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 )
 
 // agentWithPeer reaches one other node, whose map has peerRecords.
@@ -18,7 +18,7 @@ type agentWithPeer struct {
 }
 
 func (a *agentWithPeer) CompareMaps(context.Context) error {
-	a.observe(&metadata.Map{Records: a.peerRecords})
+	a.observe(&clustermap.Map{Records: a.peerRecords})
 	return nil
 }
 
@@ -42,7 +42,7 @@ func TestNodeWithAnAnnouncementAsksBeforeEachRequest(t *testing.T) {
 		if err := store.Confirm(t.Context()); err != nil || store.IsRequired() {
 			t.Fatalf("Confirm returned %v with IsRequired %t, expected nil and false", err, store.IsRequired())
 		}
-		lagging.observe(&metadata.Map{Records: lagging.peerRecords})
+		lagging.observe(&clustermap.Map{Records: lagging.peerRecords})
 		createToken(t, group.newStore(false), Admin)
 		if err := store.Confirm(t.Context()); err != nil || !store.IsRequired() {
 			t.Fatalf("Confirm returned %v with IsRequired %t, expected nil and true", err, store.IsRequired())
@@ -85,7 +85,7 @@ func TestNodeThatIsCutOffAfterTheAnnouncementAdmitsNoRequest(t *testing.T) {
 			t.Fatal(err)
 		}
 		isolated.peerRecords = map[string]string{announcementKey: "true"}
-		isolated.observe(&metadata.Map{Records: isolated.peerRecords})
+		isolated.observe(&clustermap.Map{Records: isolated.peerRecords})
 		createToken(t, NewTokenStore(&agentWithPausedPeer{fakeAgent{group: &fakeGroup{}}, 2}, false), Admin)
 		if err := store.Confirm(t.Context()); err == nil {
 			t.Error("Confirm returned nil after the creation of the first token, expected an error")

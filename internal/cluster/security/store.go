@@ -10,15 +10,15 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 )
 
 // ErrInvalidToken reports a token that is certainly not valid.
 var ErrInvalidToken = errors.New("the token is unknown, revoked or expired")
 
-// Cluster is the part of metadata.Agent that replicates the tokens.
+// Cluster is the part of metadata.Records that replicates the tokens.
 type Cluster interface {
-	Subscribe(observe func(*metadata.Map))
+	Subscribe(observe func(*clustermap.Map))
 	RefreshMap(ctx context.Context) error
 	CompareMaps(ctx context.Context) error
 	ReplicateMap(ctx context.Context) (unconfirmedNodes []string)
@@ -54,7 +54,7 @@ func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
 	s.refresh.function = cluster.RefreshMap
 	s.confirmation.function = s.runConfirmation
 	s.index.Store(&tokenIndex{})
-	cluster.Subscribe(func(clusterMap *metadata.Map) {
+	cluster.Subscribe(func(clusterMap *clustermap.Map) {
 		if encoded := clusterMap.Records[recordKey]; encoded != s.index.Load().encoded {
 			record, err := decodeRecord(encoded)
 			index := &tokenIndex{encoded, make(map[string]*Token, len(record.Tokens)), err}

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 )
 
 // fakeGroup is the committed state of a metadata group.
@@ -23,10 +23,10 @@ type fakeGroup struct {
 // fakeAgent receives a map only when it asks for one. Each refresh takes 10 ms after it has read the record.
 type fakeAgent struct {
 	group   *fakeGroup
-	observe func(*metadata.Map)
+	observe func(*clustermap.Map)
 }
 
-func (a *fakeAgent) Subscribe(observe func(*metadata.Map)) { a.observe = observe }
+func (a *fakeAgent) Subscribe(observe func(*clustermap.Map)) { a.observe = observe }
 
 func (a *fakeAgent) RefreshMap(context.Context) error {
 	a.group.mutex.Lock()
@@ -37,7 +37,7 @@ func (a *fakeAgent) RefreshMap(context.Context) error {
 	if isDown {
 		return errors.New("the metadata group has no leader")
 	}
-	a.observe(&metadata.Map{Records: map[string]string{recordKey: record}})
+	a.observe(&clustermap.Map{Records: map[string]string{recordKey: record}})
 	return nil
 }
 
@@ -59,7 +59,7 @@ func (a *fakeAgent) UpdateRecord(_ context.Context, key string, change func(stri
 		}
 		a.group.record = next
 	}
-	a.observe(&metadata.Map{Records: map[string]string{key: a.group.record}})
+	a.observe(&clustermap.Map{Records: map[string]string{key: a.group.record}})
 	return nil
 }
 

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 )
 
 const (
@@ -113,7 +113,7 @@ func (r *tokenRecord) revokeToken(id string) error {
 }
 
 func refusef(format string, arguments ...any) error {
-	return &metadata.RefusalError{Message: fmt.Sprintf(format, arguments...)}
+	return &rpc.RefusalError{Message: fmt.Sprintf(format, arguments...)}
 }
 
 // errUnknownID does not repeat the ID, since a secret may have been given in its place.
@@ -232,7 +232,7 @@ func (s *TokenStore) List(ctx context.Context) ([]Token, error) {
 	return tokens, nil
 }
 
-// changeRecord commits the result of change, which may run again on its own result. See metadata.Agent.ChangeRecord.
+// changeRecord commits the result of change, which may run again on its own result. See mapupdate.Client.Updates.ChangeRecord.
 func (s *TokenStore) changeRecord(ctx context.Context, subject string, change func(*tokenRecord) error) error {
 	var ownResult []byte
 	return s.cluster.ChangeRecord(ctx, subject, recordKey, func(previous string) (string, error) {

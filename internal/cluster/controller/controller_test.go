@@ -1,0 +1,196 @@
+package controller
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/localnode"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
+	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
+	"github.com/juniper-grid/sensorlog/internal/cluster/placement"
+	"github.com/juniper-grid/sensorlog/internal/cluster/placement/placementtest"
+	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replication/transport"
+	"github.com/juniper-grid/sensorlog/internal/replication/transport/transporttest"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
+)
+
+func TestFailedDiskIsHealedAroundAndReceivesNoReplica(t *testing.T) {
+	model := placementtest.NewModel(t, placementtest.NewMap(3, 1, 1, 1))
+	for _, name := range []string{"n4", "n5", "n6", "n7", "n8", "n9"} {
+		model.ClusterMap.AddNode(clustermap.Node{Name: name})
+	}
+	observed := model.BuildObservation()
+	observed.Reports[3].DiskFailure = "input/output error"
+	c := &controller{runner: &Runner{healDelay: time.Minute}}
+	now := time.Now()
+	if failed := c.trackFailedNodes(observed, now); len(failed) > 0 {
+		t.Fatalf("nodes %v have failed before the heal delay", failed)
+	}
+	constraints := placement.Constraints{FailedNodes: c.trackFailedNodes(observed, now.Add(time.Minute))}
+	first := placementtest.FindMove(placement.ComputePlan(observed, constraints), 0)
+	if first.Remove.Node() != 3 || first.Target == 0 {
+		t.Fatalf("move = %+v, expected one away from node 3", first)
+	}
+	observed.Reports[first.Target].DiskFailure = "input/output error"
+	if move := placementtest.FindMove(placement.ComputePlan(observed, constraints), 0); move.Target == 0 || move.Target == first.Target {
+		t.Errorf("move = %+v, expected another target than node %d", move, first.Target)
+	}
+}
+
+// A removal needs all three remaining voters to sync the membership, which one with a failed disk never does.
+func TestRemovalThatKeepsAFailedVoterIsSuperseded(t *testing.T) {
+	model := placementtest.NewModel(t, placementtest.NewMap(3, 1, 1, 1))
+	model.ClusterMap.AddNode(clustermap.Node{Name: "n4"})
+	model.ClusterMap.Node(3).State = clustermap.NodeLeaving
+	group := model.ClusterMap.Group(0)
+	group.Move = clustermap.Move{Add: topology.NewReplicaID(4, 7), Remove: group.ReplicaOn(1)}
+	worker := &groupWorker{controller: &controller{runner: &Runner{cache: newTestCache(t, model.ClusterMap)}}}
+	observed := model.BuildObservation()
+	for _, failure := range []string{"", "input/output error"} {
+		observed.Reports[3].DiskFailure = failure
+		worker.trackFailedNodes(observed, time.Now())
+		if actual := worker.isRemovalSuperseded(group); actual != (failure != "") {
+			t.Errorf("with disk failure %q, the removal is superseded: %t", failure, actual)
+		}
+	}
+}
+
+func TestTwoLostVotersOfFiveAreReplacedBeforeTheGroupShrinks(t *testing.T) {
+	model := placementtest.NewModel(t, placementtest.NewMap(10, 1, 1, 1))
+	group := model.ClusterMap.Group(topology.MetadataShard)
+	lost := slices.Clone(group.Replicas[3:])
+	for _, id := range lost {
+		model.Down[id.Node()] = true
+		model.ClusterMap.Node(id.Node()).State = clustermap.NodeLeaving
+	}
+	if move := placementtest.FindMove(model.ComputePlan(), topology.MetadataShard); move.Target == 0 || !slices.Contains(lost, move.Remove) {
+		t.Errorf("move = %+v, expected one that replaces a lost voter", move)
+	}
+	worker := &groupWorker{controller: &controller{runner: &Runner{cache: newTestCache(t, model.ClusterMap)}}}
+	worker.trackDownNodes(model.BuildObservation())
+	group.Move = clustermap.Move{Remove: lost[0]}
+	if !worker.isRemovalSuperseded(group) {
+		t.Error("a removal that needs the other lost voter is not superseded")
+	}
+	group.Move = clustermap.Move{}
+	model.Converge()
+	if len(group.Replicas) != 3 || slices.Contains(group.Replicas, lost[0]) || slices.Contains(group.Replicas, lost[1]) {
+		t.Errorf("replicas = %v, expected three without %v", group.Replicas, lost)
+	}
+}
+
+// The move's target is down, so a worker that still pursued the move would leave the survivor alone for up to a minute.
+func TestForcedRecoveryCancelsTheMove(t *testing.T) {
+	current := placementtest.NewMap(3, 1, 1, 1).Clone()
+	current.AddNode(clustermap.Node{Name: "n4"})
+	group := current.Group(0)
+	group.Move = clustermap.Move{Add: topology.NewReplicaID(4, 7), Remove: group.Replicas[0]}
+	leader := &observation.ReplicaReport{ID: group.Replicas[1], Voters: group.Replicas[1:2], Term: consensus.NewEpochTerm(9, 0)}
+	worker := &groupWorker{controller: &controller{runner: &Runner{cache: newTestCache(t, current)}, logger: slog.New(slog.DiscardHandler)}}
+	worker.moves = newMoveMonitor(time.Minute)
+	worker.downSince = map[topology.NodeID]time.Time{4: time.Now()}
+	worker.writer = mapWriter{loadMap: worker.runner.cache.Map, commitMap: func(next *clustermap.Map) error { worker.runner.cache.Install(next); return nil }}
+	_, err := worker.applyNextChange(t.Context(), group, leader)
+	if actual := worker.runner.cache.Map().Group(0); err != nil || actual.Move != (clustermap.Move{}) || !observation.IsRecordOf(actual, leader) {
+		t.Errorf("group = %+v, error %v; expected the survivor alone in epoch 9", actual, err)
+	}
+}
+
+// newTestCache returns the cache of node 1, which holds current itself and not a copy.
+func newTestCache(t *testing.T, current *clustermap.Map) *mapsync.Cache {
+	peers, err := transport.Listen(transport.Config{Address: transporttest.ChooseAddress(), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { peers.Close() })
+	cache := mapsync.NewCache(&localnode.Process{FS: memfs.New(), Directory: "/", Transport: peers, Endpoint: rpc.NewEndpoint(peers)})
+	if err := cache.Adopt(1, current); err != nil {
+		t.Fatal(err)
+	}
+	return cache
+}
+
+func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
+	upgraded := &observation.NodeReport{SupportedFormat: topology.Format6}
+	old := &observation.NodeReport{SupportedFormat: topology.Format5}
+	for name, test := range map[string]struct {
+		initial, expected topology.FormatVersion
+		secondReport      *observation.NodeReport
+	}{
+		"all upgraded":     {topology.Format5, topology.Format6, upgraded},
+		"one old":          {topology.Format5, topology.Format5, old},
+		"one unreachable":  {topology.Format5, topology.Format5, nil},
+		"a future release": {topology.Format5, topology.Format6, &observation.NodeReport{SupportedFormat: topology.NewestFormat + 1}},
+	} {
+		next := placement.BuildFirstMap("cluster", []clustermap.Node{{Name: "a"}, {Name: "b"}}, 1, "turbine")
+		next.FormatVersion = test.initial
+		isRaised := raiseFormat(next, observation.NewSnapshot(next, map[topology.NodeID]*observation.NodeReport{1: upgraded, 2: test.secondReport}))
+		if next.FormatVersion != test.expected || isRaised != (test.expected != test.initial) {
+			t.Errorf("%s: version = %d and isRaised = %t, expected version %d", name, next.FormatVersion, isRaised, test.expected)
+		}
+	}
+}
+
+func TestFullNodeIsEmptiedOnlyAfterDelay(t *testing.T) {
+	model := placementtest.NewModel(t, placementtest.NewMap(4, 1, 1, 12))
+	model.DiskBytes[2] = 1 << 20
+	c := &controller{runner: &Runner{healDelay: time.Hour}}
+	start := time.Now()
+	for _, elapsed := range []time.Duration{0, 59 * time.Second, time.Minute} {
+		observed := model.BuildObservation()
+		moves := placement.ComputePlan(observed, placement.Constraints{FullNodes: c.trackFullNodes(observed, start.Add(elapsed))}).Moves
+		if expected := elapsed == time.Minute; len(moves) > 0 != expected {
+			t.Fatalf("after %v: moves = %+v", elapsed, moves)
+		}
+	}
+	model.Converge()
+	if model.CountReplicas(2) != 0 {
+		t.Fatalf("the full node has %d replicas", model.CountReplicas(2))
+	}
+}
+
+// A node of an earlier release cannot decode a map of a later format, and so would never learn of its removal.
+func TestFormatWaitsUntilARemovedNodeHasHadItsMap(t *testing.T) {
+	model := placementtest.NewModel(t, placementtest.NewMap(3, 1, 1, 1))
+	next := model.ClusterMap
+	next.FormatVersion = topology.MinimumFormat
+	next.AddNode(clustermap.Node{Name: "n4"})
+	next.Node(4).State = clustermap.NodeLeaving
+	observed := model.BuildObservation()
+	for id := range topology.NodeID(3) {
+		observed.Reports[id+1].SupportedFormat = topology.NewestFormat
+	}
+	c := &controller{runner: &Runner{}}
+	now := time.Now()
+	for _, step := range []struct {
+		elapsed  time.Duration
+		expected topology.FormatVersion
+	}{{0, topology.MinimumFormat}, {time.Second, topology.MinimumFormat}, {time.Minute, topology.NewestFormat}} {
+		c.updateNodesAndFormat(next, observed, now.Add(step.elapsed))
+		if next.Node(4) != nil || next.FormatVersion != step.expected {
+			t.Fatalf("%v after the removal: node %v, format version %d, expected none and %d", step.elapsed, next.Node(4), next.FormatVersion, step.expected)
+		}
+	}
+}
+
+func TestFounderDiskIDsAreKeptUntilEveryGroupHasALeader(t *testing.T) {
+	next := placementtest.NewMap(3, 1, 1, 120)
+	next.Node(1).FounderDiskID = "disk"
+	leaders := &observation.NodeReport{}
+	for _, group := range next.Groups {
+		if clearFounderDiskIDs(next, observation.NewSnapshot(next, map[topology.NodeID]*observation.NodeReport{1: leaders})) {
+			t.Fatalf("the IDs were cleared while shard %s had no leader", clustermap.FormatShard(group.Shard))
+		}
+		leaders.Replicas = append(leaders.Replicas, observation.ReplicaReport{Shard: group.Shard, IsLeader: true})
+	}
+	clearFounderDiskIDs(next, observation.NewSnapshot(next, map[topology.NodeID]*observation.NodeReport{1: leaders}))
+	if actual := next.Node(1).FounderDiskID; actual != "" {
+		t.Errorf("n1 has the ID %q after all groups have had a leader, expected none", actual)
+	}
+}

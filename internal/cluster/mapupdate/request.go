@@ -1,0 +1,117 @@
+package mapupdate
+
+import (
+	"errors"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
+	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
+)
+
+// Procedure asks the controller for one change of the map.
+var Procedure = rpc.Procedure[Request, Reply]{Path: "/cluster/v1/update"}
+
+// maxRecordsBytes bounds the keys and values of Map.Records, which every node receives with every map.
+const maxRecordsBytes = 1 << 20
+
+// ErrRecordConflict reports that a RecordSwap has found another value than Previous.
+var ErrRecordConflict = errors.New("the record has changed")
+
+// Request asks the controller for one change.
+type Request struct {
+	Join       *clustermap.Node `json:"join,omitempty"`
+	Relocate   *clustermap.Node `json:"relocate,omitempty"`
+	SetState   *clustermap.Node `json:"set_state,omitempty"`
+	SwapRecord *RecordSwap      `json:"swap_record,omitempty"`
+	// Admin is nil unless an operator has requested SetState or SwapRecord.
+	Admin *adminChange `json:"admin,omitempty"`
+}
+
+// Reply carries the encoded map that results from a Request.
+type Reply struct {
+	Map              []byte `json:"map"`
+	IsRecordConflict bool   `json:"is_record_conflict,omitempty"`
+}
+
+// RecordSwap sets a record to Next if its value is Previous. An empty value is an absent record.
+type RecordSwap struct {
+	Key      string `json:"key"`
+	Previous string `json:"previous"`
+	Next     string `json:"next"`
+}
+
+func swapRecord(next *clustermap.Map, swap RecordSwap) error {
+	if next.Records[swap.Key] != swap.Previous {
+		return ErrRecordConflict
+	}
+	if swap.Next == "" {
+		delete(next.Records, swap.Key)
+		return nil
+	}
+	if next.Records == nil {
+		next.Records = map[string]string{}
+	}
+	next.Records[swap.Key] = swap.Next
+	totalBytes := 0
+	for key, value := range next.Records {
+		totalBytes += len(key) + len(value)
+	}
+	if totalBytes > maxRecordsBytes {
+		return rpc.Refusef("records would take %d bytes, above the limit of %d", totalBytes, maxRecordsBytes)
+	}
+	return nil
+}
+
+// setNodeState refuses to drain or remove a node unless all of its replicas can be rebuilt elsewhere.
+func setNodeState(next *clustermap.Map, observed *observation.Snapshot, name string, state clustermap.NodeState) error {
+	node := next.FindNode(name)
+	if node == nil {
+		return rpc.Refusef("the cluster has no node %q", name)
+	}
+	if state == clustermap.NodeActive {
+		node.State = state
+		return nil
+	}
+	remainingCount := 0
+	for _, other := range next.Nodes {
+		if other.ID != node.ID && other.State == clustermap.NodeActive && observed.Reports[other.ID] != nil {
+			remainingCount++
+		}
+	}
+	for index := range observed.Map.Groups {
+		group := &observed.Map.Groups[index]
+		if group.ReplicaOn(node.ID) == 0 {
+			continue
+		}
+		if requiredCount := min(clustermap.ReplicationFactor, len(group.Replicas)); remainingCount < requiredCount {
+			return rpc.Refusef("without node %q, %d reachable active nodes would remain for %d replicas per shard; add a node first",
+				name, remainingCount, requiredCount)
+		}
+		if healthyCount := observed.CountHealthy(group); healthyCount <= len(group.Replicas)/2 {
+			return rpc.Refusef("shard %s on node %q has no majority: %d of %d replicas are healthy; restart its nodes or use force-recovery first",
+				clustermap.FormatShard(group.Shard), name, healthyCount, len(group.Replicas))
+		}
+	}
+	node.State = state
+	return nil
+}
+
+// Apply makes the change in next. observed must describe all nodes if SetState is set, and may be nil otherwise.
+func (request Request) Apply(next *clustermap.Map, observed *observation.Snapshot) error {
+	switch err := request.Admin.appendToLog(next); {
+	case errors.Is(err, errAlreadyApplied):
+	case err != nil:
+		return err
+	case request.Join != nil && next.FindNode(request.Join.Name) == nil:
+		next.AddNode(*request.Join)
+	case request.Relocate != nil:
+		if node := next.Node(request.Relocate.ID); node != nil {
+			*node = node.WithLocation(*request.Relocate)
+		}
+	case request.SetState != nil:
+		return setNodeState(next, observed, request.SetState.Name, request.SetState.State)
+	case request.SwapRecord != nil:
+		return swapRecord(next, *request.SwapRecord)
+	}
+	return nil
+}

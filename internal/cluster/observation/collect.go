@@ -1,0 +1,41 @@
+package observation
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+)
+
+// A new controller has no connections. Opening hundreds at once stalls a small machine for long enough to cost it its
+// leadership, and the next controller does the same: journal/cluster-formation.md. So it asks only unpacedNodeCount nodes at once.
+const (
+	unpacedNodeCount       = 64
+	ControllerCallInterval = 5 * time.Millisecond
+)
+
+// Collect asks the given nodes of Map for their reports.
+func Collect(ctx context.Context, endpoint *rpc.Endpoint, clusterMap *clustermap.Map, nodes []topology.NodeID) *Snapshot {
+	return CollectPaced(ctx, endpoint, clusterMap, nodes, 0)
+}
+
+// CollectPaced is Collect with callInterval between the calls after the first unpacedNodeCount.
+func CollectPaced(ctx context.Context, endpoint *rpc.Endpoint, clusterMap *clustermap.Map, nodes []topology.NodeID, callInterval time.Duration) *Snapshot {
+	startTime := time.Now()
+	var mutex sync.Mutex
+	reports := map[topology.NodeID]*NodeReport{}
+	timeout := clusterMap.ScaleInterval(rpc.CallTimeout, 2*time.Millisecond)
+	rpc.ForEachConcurrently(nodes, func(index int, node topology.NodeID) {
+		rpc.Sleep(ctx, time.Until(startTime.Add(time.Duration(index-unpacedNodeCount)*callInterval)))
+		report, err := ReportProcedure.Call(ctx, endpoint, node, timeout, struct{}{})
+		if err == nil && report != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			reports[node] = report
+		}
+	})
+	return NewSnapshot(clusterMap, reports)
+}
