@@ -59,3 +59,21 @@ a rolling upgrade on two cores beside two busy loops had no write handler over 4
 
 The five-node seed failed on two cores that it had to itself, after 552 s: running nodes counted as down, since their status reports took over 1 s. Its history had no violation.
 [That limit](bugs/aborted-dials-starve-exchanges.md#open) is open, so the seed is skipped below 4 cores unless it is requested.
+
+On two cores, seed 1 passed in 607 s and the churn seed in 262 s. The whole command was not run there.
+
+## First whole run
+
+One run on 32 cores that other work also used, at load averages of 75 to 197, with the tools installed and the dependencies compiled. It passed in about 1,170 s, of which the builds took 174.
+A simulation of the recorded costs gives 730 to 790 s for the last stage on a quiet machine.
+
+| Step | CPU seconds |
+|---|---|
+| `run_tests` | 8,846, of which `TestRandomFaults` 2,977, the upgrades 1,947 and Spin 719 |
+| `run_race_tests`; `run_race_cluster_tests` | 3,456; 268 |
+| `run_mutants` | 1,136 |
+| `run_purego_tests`; `run_arm64_tests`; `run_fleet_pause` | 320; 275; 269 |
+| `build_packages`; `build_previous_releases`; `compile_tests`; `build_servers`; `build_race` | 645; 354; 256; 219; 105 |
+| `run_lint`; `run_vet` | 318; 34 |
+
+The fleet's pause got its cores before `go test` had linked the tests, and the largest test then waited for two minutes. It now enters the queue later, and the previous releases are built at once.
