@@ -64,8 +64,8 @@ On two cores, seed 1 passed in 607 s and the churn seed in 262 s. The whole comm
 
 ## First whole run
 
-One run on 32 cores that other work also used, at load averages of 75 to 197, with the tools installed and the dependencies compiled. It passed in about 1,170 s, of which the builds took 174.
-A simulation of the recorded costs gives 730 to 790 s for the last stage on a quiet machine.
+One run on 32 cores that other work also used, at load averages of 75 to 197, with the tools installed and the dependencies compiled. It passed in 1,167 s, of which the builds took 174.
+A simulation of the last stage gives 930 to 1,050 s with the costs of this run, and 730 to 790 s with earlier ones, which had less contention and estimates for the largest jobs.
 
 | Step | CPU seconds |
 |---|---|
