@@ -17,11 +17,16 @@ Agreement with *any* token would accept UTC for `Time (CET not UTC)`. The messag
 The cost: `Time (GMT/BST)` and `time_utc_plus_1` need both flags, and `MQTT_time` below a zone line needs one. Adding known words is safe, and `recorded_at_utc` got its words at once.
 A stated zone used to precede the flag when another file of the command needed the flag. That now stops, so that no flag is silently ignored.
 
+Wrong guess: that a zone alone in a bracket settles the heading. `Time (UTC+01:00) Amsterdam` and `Time (UTC+1) with daylight saving` were read an hour late in summer, where 0.5.0 had stopped.
+Only known words may now follow the bracket.
+
 ## Text between rows
 
 Any text between two data rows stops the import, whatever it says, and `--skip-comments` clears the stop. The lack of such a flag was the earlier objection.
-A damaged row must still be rejected rather than stop the import, so the test is structural: it has a date, a time that starts with a digit, or a full set of cells with a number or without a time.
-A line like `Turbine,2` in a table of two columns therefore counts as a damaged row: it is reported, with exit status 1, but stops nothing.
+A damaged row must still be rejected rather than stop the import, so the test is structural: it has a date, a time with more digits than letters, or a full set of cells of which most have values.
+The first version accepted any leading digit, and any number among a full set of cells. Sections under `2. Anlage` or a spreadsheet's `Turbine,2,,,` then merged.
+So did two TOA5 files of eight columns, whose titles also have eight cells. A line that starts like one above the data is now text, unless it has a time.
+A line like `T2,Vestas,2000` in a table of three columns still counts as a damaged row: it is reported, with exit status 1, but stops nothing.
 Concatenated files whose preambles differ, if only in the export date, now need the flag.
 
 ## The last row

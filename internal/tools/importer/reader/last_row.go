@@ -49,7 +49,7 @@ func (d *cutTimeDetector) visitShapes(text []byte, visit func(shape []byte, fina
 	}
 }
 
-// addTime takes the times that end their rows, in order.
+// addTime takes the times that no value follows in their rows, in order.
 func (d *cutTimeDetector) addTime(line int64, text []byte) {
 	if d.finalLengths == nil {
 		d.finalLengths = map[string]int{}

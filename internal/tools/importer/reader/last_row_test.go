@@ -32,6 +32,16 @@ func TestCompleteTimesAreAcceptedAndCutOnesRejected(t *testing.T) {
 	}
 }
 
+func TestTimeIsSuspectOnlyIfNoDelimiterFollowsIt(t *testing.T) {
+	const start = "power,time,\n1.5,2024-01-31 10:00:00,\n2.5,"
+	utc := Options{TimeZone: "UTC"}
+	checkLayoutCases(t, []layoutCase{
+		{name: "no delimiter", content: start + "2024-01-31 10:10", options: utc, expected: "rejected 3: the time may be cut"},
+		{name: "a separator", content: start + "2024-01-31 10:10,", options: utc, expected: "power=2.5 2024-01-31T10:10:00Z"},
+		{name: "a closing quote", content: start + `"2024-01-31 10:10"`, options: utc, expected: "power=2.5 2024-01-31T10:10:00Z"},
+	})
+}
+
 func TestTimeWithoutItsOffsetAsksForNoZone(t *testing.T) {
 	checkLayoutCases(t, []layoutCase{{content: "power,time\n1.5,2024-01-31T10:00:00Z\n2.5,2024-01-31T10:10:00", expected: "10:00:00Z\nrejected 3: the time may be cut"}})
 }

@@ -151,6 +151,8 @@ func (p *planner) profileRows() (*keyProfile, error) {
 	var times timeCheck
 	var fatal error
 	var cutTimes cutTimeDetector
+	lastTimeColumn := max(p.timeColumn, p.clockColumn)
+	mayEndInTime := !p.isTyped && !slices.ContainsFunc(p.columns[lastTimeColumn+1:], func(later column) bool { return later.role != roleEmpty })
 	texts := textLineCheck{planner: p, parser: parser}
 	needsProfile := (p.options.Tags == nil || p.mayLackClockColumn()) && !p.isExport
 	err := p.sample.visitRecords(func(line int64, cells []row.Value, quotedColumns []int) bool {
@@ -161,12 +163,13 @@ func (p *planner) profileRows() (*keyProfile, error) {
 		err := parser.checkCellCount(cells)
 		if err == nil {
 			timestamp, err = parser.parseTime(cells)
-			if last := len(cells) - 1; (last == p.timeColumn || last == p.clockColumn) && !p.isTyped && (err == nil || errors.Is(err, errNoZone)) {
-				cutTimes.addTime(line, trimCell(cells[last].Text))
+			if mayEndInTime && (err == nil || errors.Is(err, errNoZone)) {
+				cutTimes.addTime(line, trimCell(cells[lastTimeColumn].Text))
 			}
-			// A time that has lost its offset must not ask for a zone.
-			if p.cutLine = cutTimes.findCutLine(p.input.unterminatedLine.Load()); p.cutLine == line {
-				return true
+			isUndelimited := len(cells) == lastTimeColumn+1 && !slices.Contains(quotedColumns, lastTimeColumn)
+			if isUndelimited && cutTimes.findCutLine(p.input.unterminatedLine.Load()) == line {
+				p.cutLine = line
+				return true // A time that has lost its offset must not ask for a zone.
 			}
 			times.addResult(line, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -77,8 +78,8 @@ func (t *table) isComment(cells []row.Value) bool {
 	return len(cells) < len(t.columns) && !slices.ContainsFunc(cells[1:], t.isNumberOrDate)
 }
 
-// isText reports whether an invalid record is a comment or other text, and not a damaged row.
-// A damaged row has a date, starts its time with a digit, or has the cells of a row and a number or no time.
+// isText reports whether an invalid record is a comment or other text, and not a damaged row. A damaged row has what remains of a time.
+// Otherwise it starts unlike every line above the data, and has a date, or the cells of a row with values in most or without a time.
 func (t *table) isText(cells []row.Value) bool {
 	if t.isComment(cells) {
 		return true
@@ -87,13 +88,37 @@ func (t *table) isText(cells []row.Value) bool {
 	if t.timeColumn < len(cells) {
 		timeText = trimCell(cells[t.timeColumn].Text)
 	}
-	if len(timeText) > 0 && isDigits(timeText[:1]) || slices.ContainsFunc(cells, func(cell row.Value) bool { return t.times.isDate(trimCell(cell.Text)) }) {
+	if t.times.isDate(timeText) || hasMoreDigitsThanLetters(timeText) {
 		return false
 	}
-	if len(cells) != len(t.columns) || len(listFilledCells(cells)) == 1 && len(trimCell(cells[0].Text)) > 0 {
+	if key := headerKey(cells[0].Text); len(key) > 0 && t.headerLines[string(key)] != nil {
 		return true
 	}
-	return !t.isMissing(timeText) && !slices.ContainsFunc(cells, t.isNumberOrDate)
+	if slices.ContainsFunc(cells, func(cell row.Value) bool { return t.times.isDate(trimCell(cell.Text)) }) {
+		return false
+	}
+	if len(cells) != len(t.columns) {
+		return true
+	}
+	// A spreadsheet pads a title to the width of the table, so most of its cells are empty.
+	valueCount := len(listFilledCells(cells)) - min(len(timeText), 1)
+	hasMostValues, hasNumber := 2*valueCount >= len(cells), slices.ContainsFunc(cells, t.isNumberOrDate)
+	if t.isMissing(timeText) {
+		return !hasMostValues && !hasNumber
+	}
+	return !hasMostValues || !hasNumber
+}
+
+func hasMoreDigitsThanLetters(text []byte) bool {
+	excessCount := 0
+	for _, character := range string(text) {
+		if unicode.IsDigit(character) {
+			excessCount++
+		} else if unicode.IsLetter(character) {
+			excessCount--
+		}
+	}
+	return excessCount > 0
 }
 
 // textLineCheck stops an import at text between two data rows, which may name another source or zone for the rows below it.

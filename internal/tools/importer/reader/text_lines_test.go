@@ -15,9 +15,20 @@ const (
 func TestTextBetweenDataRowsStopsTheImport(t *testing.T) {
 	for _, text := range []string{
 		"# Turbine K2 (south)", "# WEA 2 Sued", "# sensor replaced", "# 二号风机", "Anlage 2", "Anlage 2,,", "Turbine:,K2", "Serial,2", "UTC+1,MW,m/s",
+		"#Turbine,2,", "Turbine,2,", ",Turbine 2,", "2. Anlage", "02-WTG,,",
 	} {
 		content := firstPart + text + "\n" + secondRow
 		checkLayoutCases(t, []layoutCase{{name: text, content: content, expected: fmt.Sprintf("error: line 5, %q, is text between data rows", strings.Join(strings.FieldsFunc(text, func(character rune) bool { return character == ',' }), " "))}})
+		requireRows(t, content, Options{SkipComments: true}, bothPartRows)
+	}
+}
+
+// Each title has the cells of a row, or a date.
+func TestChangedTitleBetweenDataRowsStopsTheImport(t *testing.T) {
+	const header = "\ntime,power,wind\n"
+	for first, second := range map[string]string{"TOA5,North,7000": "TOA5,South,7001", "Turbine,K1": "Turbine,K2,2024-01-31"} {
+		content := first + header + "2024-01-01T00:00:00Z,1.5,7.5\n" + second + header + "2024-01-01T00:10:00Z,2.5,8.5\n"
+		checkLayoutCases(t, []layoutCase{{name: second, content: content, expected: "is text between data rows"}})
 		requireRows(t, content, Options{SkipComments: true}, bothPartRows)
 	}
 }
@@ -30,7 +41,7 @@ func TestHarmlessLinesNeedNoFlag(t *testing.T) {
 }
 
 func TestDamagedRowIsRejectedAndIsNoText(t *testing.T) {
-	for _, damaged := range []string{"1704067", "x704067500,9.5,9.5", ",Bad,Bad", "#VALUE!,9.5,9.5"} {
+	for _, damaged := range []string{"1704067", "x704067500,9.5,9.5", ",Bad,Bad", "#VALUE!,9.5,9.5", ",9.5,", "x704067500,,9.5", "31-Jan-24 1"} {
 		for _, options := range []Options{{}, {SkipComments: true}} {
 			checkLayoutCases(t, []layoutCase{{name: damaged, content: firstPart + damaged + "\n" + secondRow, options: options, expected: bothPartRows + "\nrejected 5"}})
 		}

@@ -60,11 +60,13 @@ func cutZoneTokens(text string) (tokens []zoneToken, isRestKnown bool) {
 	return tokens, isRestKnown
 }
 
-// hasZoneBracket reports whether a bracket of heading holds a zone and nothing else, and no number follows that could shift it.
+// hasZoneBracket reports whether a bracket of heading holds a zone and nothing else, and only known words follow it.
+// Words before the bracket name the column. Those after it may change the zone, as in "(UTC+01:00) Amsterdam".
 func hasZoneBracket(heading string) bool {
 	return slices.ContainsFunc(bracketPattern.FindAllStringIndex(heading, -1), func(bounds []int) bool {
 		_, err := loadZone(strings.Trim(heading[bounds[0]:bounds[1]], "()[] "))
-		return err == nil && !strings.ContainsAny(heading[bounds[1]:], digitCharacters)
+		_, isSuffixKnown := cutZoneTokens(heading[bounds[1]:])
+		return err == nil && isSuffixKnown
 	})
 }
 

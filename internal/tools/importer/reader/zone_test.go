@@ -47,6 +47,19 @@ func TestOtherWordingSelectsNoZoneAndCanBeOverridden(t *testing.T) {
 	}
 }
 
+func TestUnknownWordsAfterAZoneBracketSelectNoZone(t *testing.T) {
+	for name, zone := range map[string]string{
+		"Time (UTC+01:00) Amsterdam": "Europe/Amsterdam", "Time (UTC+1) with daylight saving": "Europe/Paris",
+		"Zeit (UTC+1) Sommerzeit": "Europe/Berlin", "Time (UTC+1)(DST)": "Europe/Paris",
+	} {
+		checkLayoutCases(t, []layoutCase{buildZoneCase(name, "", errNoZone.Error()), buildZoneCase(name, zone, "T10:00:00Z")})
+	}
+	checkLayoutCases(t, []layoutCase{
+		buildZoneCase("Time (GMT) Dublin London", "", errNoZone.Error()),
+		buildZoneCase("Messzeit (UTC) [dd.mm.yyyy hh:mm]", "", "T12:00:00Z"),
+	})
+}
+
 func TestZoneFlagMustAgreeWithEveryToken(t *testing.T) {
 	cases := []layoutCase{buildZoneCase("Time (CET not UTC)", "UTC", "other than UTC"), buildZoneCase("Zeit MEZ (UTC+1)", "UTC+1", "T11:00:00Z")}
 	for _, name := range []string{"Time (UTC - DST off)", "Time UTC (London Array)", "Time GMT - BST not applied"} {
