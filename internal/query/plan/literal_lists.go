@@ -36,7 +36,8 @@ func SimplifyLiteralLists(text string) string {
 			slices.Sort(literals)
 			pattern = factorLiterals(slices.Compact(literals))
 		}
-		if quoted := strconv.Quote(pattern); len(quoted) < len(item.Val) {
+		// strconv.Quote keeps U+FFFD, which the lexer of Prometheus accepts only as an escape.
+		if quoted := strings.ReplaceAll(strconv.Quote(pattern), "\ufffd", `\ufffd`); len(quoted) < len(item.Val) {
 			// The spaces keep the positions in error messages.
 			simplified.WriteString(text[copiedBytes:item.Pos] + quoted + strings.Repeat(" ", len(item.Val)-len(quoted)))
 			copiedBytes = int(item.Pos) + len(item.Val)

@@ -31,6 +31,14 @@ func TestListOfAllTurbinesIsAccepted(t *testing.T) {
 	}
 }
 
+func TestSimplifiedListKeepsTheEscapeOfAReplacementCharacter(t *testing.T) {
+	text := `{turbine=~"` + listTurbineNames(100) + `|t\ufffd"}`
+	selectors, err := plan.ParseSelectors([]string{plan.SimplifyLiteralLists(text)})
+	if err != nil || !selectors[0][0].Matches("t\ufffd") {
+		t.Errorf("the selectors are %.100v and the error is %v, expected a match of U+FFFD", selectors, err)
+	}
+}
+
 func TestOtherPatternsAreNotSimplified(t *testing.T) {
 	list := listTurbineNames(100)
 	for _, text := range []string{
