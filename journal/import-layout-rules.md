@@ -45,9 +45,11 @@ That replaced a search for hours within text, which stopped at `Stopped for 2h`.
 
 ## The schema
 
-`--print-schema` prints every decision, and `--schema` turns them back into flags, so there is one planner. Types and required tags, which have no flag, are applied in one step of it.
+`--print-schema` prints the decisions, and `--schema` turns them back into flags, so there is one planner. Types and required tags, which have no flag, are applied in one step of it.
 Every accepted case of the layout tests, and every random table, is imported again from its printed schema and must give the same rows.
 A schema's time column does not count as `--time-column`: otherwise last month's zone would silently override a file that states another.
+Wrong guess: that every decision should be printed. A detected `ms` put a later file in seconds into 1970, and a detected header line skipped rows above a repeated header.
+Both are now detected in each file. The date order must stay, so a file that proves the opposite stops the import.
 The roles of columns are still inferred from their names. Removing that would make ordinary files need `--tags`.
 
 The four real files and 193 variants gave the same summaries and exit statuses as 0.5.0 in dry runs, with and without flags.

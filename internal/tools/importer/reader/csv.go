@@ -171,7 +171,7 @@ func openCSV(in *input, options *Options, start *csvStart) (_ *File, err error) 
 		return nil, err
 	}
 	if !start.isExport {
-		source.table.schema.Separator, source.table.schema.HeaderLine = string(start.separator), int(start.headerLine)
+		source.table.schema.Separator = string(start.separator)
 	}
 	return &File{schema: source.table.schema, input: in, source: source, layout: append([]string{start.describe()}, source.table.description...), table: source.table}, nil
 }

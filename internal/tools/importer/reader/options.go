@@ -50,6 +50,8 @@ type Options struct {
 
 	// overridesStatedZone exempts TimeZone from agreeing with the file.
 	overridesStatedZone bool
+	// isDateOrderFromSchema says that no flag gives DateOrder, so a file that proves the opposite order stops the import.
+	isDateOrderFromSchema bool
 }
 
 const (

@@ -127,6 +127,7 @@ func (o Options) applySchema() (*Options, error) {
 		return &o, nil
 	}
 	overridesStatedZone := o.overridesStatedZone || o.TimeZone == "" && (s.OverridesStatedZone || o.TimeColumns != nil)
+	o.isDateOrderFromSchema = o.DateOrder == ""
 	for flag, value := range map[*string]string{
 		&o.Format: s.Format, &o.Encoding: s.Encoding, &o.Separator: s.Separator, &o.Decimal: s.Decimal, &o.TimeZone: s.TimeZone,
 		&o.DateOrder: s.DateOrder, &o.AmbiguousTime: s.AmbiguousTime, &o.Precision: s.Precision, &o.TimeLayout: s.TimeLayout, &o.Bucket: s.Bucket,
@@ -246,12 +247,10 @@ func newSchema(format string, o *Options) *Schema {
 	return s
 }
 
-// completeSchema adds the decisions about a table to the result of newSchema.
+// completeSchema adds the decisions about a table to the result of newSchema. It omits a detected header line and unit of time:
+// even a short file shows its own, and those of another file would skip its rows or shift its times.
 func (p *planner) completeSchema(s *Schema) {
 	s.TimeZone, s.DateOrder = p.zoneName, p.times.order
-	if p.times.isInferred {
-		s.Precision = unitNames[p.times.evidence.listUnits()[0]]
-	}
 	if p.isExport {
 		return
 	}

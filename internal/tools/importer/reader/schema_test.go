@@ -40,7 +40,7 @@ const januaryTable = "Time zone: UTC+1\nZeit;Anlage;Leistung;status;x\n13.01.202
 
 func TestSchemaSettlesALaterFile(t *testing.T) {
 	schema, encoded := printSchema(t, januaryTable, Options{Ignore: []string{"X"}, Rename: map[string]string{"anlage": "turbine"}})
-	const expected = `{"format":"csv","separator":";","header_line":2,"decimal":"comma","time_zone":"UTC+1","date_order":"dmy","columns":[` +
+	const expected = `{"format":"csv","separator":";","decimal":"comma","time_zone":"UTC+1","date_order":"dmy","columns":[` +
 		`{"name":"Zeit","role":"time"},{"name":"Anlage","role":"tag","is_required":true,"rename":"turbine"},` +
 		`{"name":"Leistung","role":"field","type":"number"},{"name":"status","role":"field","type":"mixed"},{"name":"x","role":"ignored"}]}`
 	if encoded != expected {
@@ -61,6 +61,23 @@ func TestSchemaSettlesALaterFile(t *testing.T) {
 		{name: "another zone", content: otherZone, options: Options{Schema: schema}, expected: "other than UTC+1"},
 		{name: "its override", content: otherZone, options: Options{Schema: schema, TimeColumns: []string{"Zeit"}}, expected: "2024-02-01T09:00:00Z"},
 	})
+}
+
+func TestSchemaOverridesNoEvidenceOfALaterFile(t *testing.T) {
+	const milliseconds, dayFirst = "# a\n# b\ntime,power\n1719835200000,1.5\n", "Time (UTC),power\n13/07/2024 10:00,1.5\n"
+	const monthFirst = "Time (UTC),power\n07/12/2024 10:00,1.5\n07/13/2024 10:00,2.5\n"
+	for _, test := range []struct{ name, first, later, dateOrder, expected string }{
+		{"another unit", milliseconds, "# a\n# b\ntime,power\n1719835200,2.5\n", "", "power=2.5 2024-07-01T12:00:00Z"},
+		{"rounded times", milliseconds, "# a\n# b\ntime,power\n1.71984E+12,2.5\n", "", "rounded"},
+		{"a longer title", milliseconds, "# c\n" + milliseconds, "", "power=1.5"},
+		{"no title", milliseconds, "time,power\n1719835200000,2.5\ntime,power\n1719835800000,3.5\n", "", "power=2.5"},
+		{"another date order", dayFirst, monthFirst, "", `error: the date "07/13/2024 10:00" on line 3 contradicts`},
+		{"a date order flag", dayFirst, monthFirst, "mdy", "power=1.5 2024-07-12"},
+	} {
+		schema, _ := printSchema(t, test.first, Options{})
+		options := Options{Schema: schema, DateOrder: test.dateOrder}
+		checkLayoutCases(t, []layoutCase{{name: test.name, content: test.later, options: options, expected: test.expected}})
+	}
 }
 
 func TestInvalidSchemaNamesItsValue(t *testing.T) {

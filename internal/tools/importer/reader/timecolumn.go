@@ -158,6 +158,9 @@ func (p *planner) planTimes() (err error) {
 			return err
 		}
 		times.order, err = current.dates.selectOrder(p.options.DateOrder)
+		if err == nil && p.options.isDateOrderFromSchema {
+			err = current.dates.checkSchemaOrder(times.order)
+		}
 		if err != nil {
 			return err
 		}
@@ -191,6 +194,14 @@ func (e *dateEvidence) selectOrder(option string) (string, error) {
 		return "", fmt.Errorf("the date order of %s is ambiguous, and no day in the file exceeds 12; give --date-order dmy or mdy", e.unordered)
 	}
 	return "", nil
+}
+
+// checkSchemaOrder fails if some date proves the opposite of order, and none proves order.
+func (e *dateEvidence) checkSchemaOrder(order string) error {
+	if order == "dmy" && e.dayFirst == "" && e.monthFirst != "" || order == "mdy" && e.monthFirst == "" && e.dayFirst != "" {
+		return fmt.Errorf("the date %s contradicts the schema's date_order %s; give --date-order", cmp.Or(e.dayFirst, e.monthFirst), order)
+	}
+	return nil
 }
 
 // timeCheck collects the results of parsing each time of a file.
