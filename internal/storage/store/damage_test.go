@@ -7,8 +7,10 @@ import (
 	"path"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -216,4 +218,84 @@ func TestRepairDoesNotRestoreDeletedReadings(t *testing.T) {
 		requireNoError(t, replica.mergeAll())
 	}
 	replayIntoModel(entries).requireEqual(t, replica.Store)
+}
+
+// Each page of a segment with two sources is damaged in turn, and then more and more is deleted.
+func TestDamagedSegmentIsRewrittenOnlyWithoutLoss(t *testing.T) {
+	t.Parallel()
+	const pageBytes = 4096
+	deletions := []struct {
+		selector string
+		testDeletion
+	}{
+		{`power{turbine="t0"}`, testDeletion{series: powerSeries, times: selectDays(0, 2)}},
+		{`{turbine="t0"}`, testDeletion{series: testSeries{source: "t0"}, times: selectDays(0, 1)}},
+		{`{turbine="t0"}`, testDeletion{series: testSeries{source: "t0"}, times: selectDays(0, 2)}},
+	}
+	// repairCounts counts the pages by the number of deletions that left the segment damaged.
+	repairCounts := make([]int, len(deletions)+1)
+	for offset := int64(0); ; offset += pageBytes {
+		store, random := newScriptedStore(t, SharedOptions{CacheBytes: 1, BlockRows: 2000}), rand.New(rand.NewPCG(1, 1))
+		for _, written := range []testSeries{powerSeries, {"t0", "speed"}, {"t1", "power"}} {
+			store.write(row.BatchHeader{}, makeNoise(random, written, selectDays(0, 2), 20e9)...)
+		}
+		requireNoError(t, store.flushAll())
+		stored := store.versions.Current().Segments[0]
+		if offset >= stored.Size {
+			break
+		}
+		requireNoError(t, errors.Join(store.fileSystem.FlipBits(stored.Path(), offset, 1), store.VerifyFiles(t.Context())))
+		// Later readings keep the series in the catalog.
+		store.write(row.BatchHeader{}, testReading{powerSeries, 3 * segment.Day, row.IntValue(1)}, testReading{testSeries{"t0", "speed"}, 3 * segment.Day, row.IntValue(1)})
+		damagedCount := 0
+		for _, deletion := range deletions {
+			command, err := EncodeDeletion([]string{deletion.selector}, deletion.times)
+			requireNoError(t, err)
+			resolved := store.NewDeletion(command)
+			requireNoError(t, resolved.Resolve(t.Context()))
+			store.apply(testEntry{command: resolved.Command(), deletion: &deletion.testDeletion})
+			store.flush() // It ends only if a failed rewrite is not repeated.
+			snapshot := store.Snapshot()
+			err = store.expected.checkAll(snapshot)
+			snapshot.Release()
+			if store.NeedsRepair() {
+				damagedCount++
+			}
+			if err != nil && (!store.NeedsRepair() || !errors.Is(err, ErrCorruption)) {
+				t.Fatalf("with damage at offset %d, after the deletion of %s: %v", offset, deletion.selector, err)
+			}
+		}
+		repairCounts[damagedCount]++
+	}
+	if repairCounts[0] != 0 || repairCounts[1] == 0 || repairCounts[2] == 0 || repairCounts[3] == 0 {
+		t.Fatalf("repairCounts = %v, expected 0 only for the deletion of one field", repairCounts)
+	}
+}
+
+func TestDeletedSegmentIsNoticedDespiteItsOpenDescriptor(t *testing.T) {
+	t.Parallel()
+	for name, check := range map[string]func(*Store){
+		"digest": func(s *Store) {
+			snapshot := s.Snapshot()
+			defer snapshot.Release()
+			if _, err := snapshot.Digest(t.Context()); !errors.Is(err, ErrCorruption) {
+				t.Errorf("Digest returned %v, expected ErrCorruption", err)
+			}
+		},
+		"scrub": func(s *Store) {
+			requireNoError(t, s.Scrub(1))
+			later := s.shared.options.Now().Add(time.Minute)
+			s.shared.options.Now = func() time.Time { return later }
+			requireNoError(t, s.Scrub(1))
+		},
+	} {
+		store := newDailyStore(t, 3)
+		countReadings(t, store.Store) // It opens every segment.
+		deleted := store.versions.Current().Segments[len(store.versions.Current().Segments)-1]
+		requireNoError(t, store.fileSystem.Remove(deleted.Path()))
+		check(store.Store)
+		if ranges := store.DamagedRanges(); len(ranges) != 1 || ranges[0].First != deleted.First {
+			t.Errorf("%s: the damaged ranges are %v, expected one from index %d", name, ranges, deleted.First)
+		}
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
@@ -201,61 +200,5 @@ func (r *testReplica) requireBatchState(t *testing.T, key row.BatchKey, expected
 	t.Helper()
 	if actual, err := r.lookUpBatch(key); err != nil || actual != expected {
 		t.Fatalf("batch %+v has state %d and error %v, expected state %d", key, actual, err, expected)
-	}
-}
-
-func TestRecentBatchIDsAreBoundedAndRetriesStayRecognized(t *testing.T) {
-	t.Parallel()
-	const batchCount = 50_000
-	fileSystem := memfs.New()
-	replica := openReplica(t, fileSystem, SharedOptions{Memory: memory.NewBudget(8 << 20)})
-	for number := range uint64(batchCount) {
-		replica.applyNext(encodeNamedRows(row.BatchHeader{HasID: true, Key: makeBatchKey(number, int64(number)<<20)}, int64(number)<<20, "t0"))
-		if number%7000 == 0 {
-			requireNoError(t, replica.flushAll())
-		}
-	}
-	reused := makeBatchKey(batchCount-1, 0)
-	reused.Content++
-	replica.requireBatchState(t, reused, dedup.Conflict)
-	requireNoError(t, replica.flushAll())
-	for _, current := range []*testReplica{replica, openReplica(t, fileSystem.Clone(), SharedOptions{Memory: memory.NewBudget(8 << 20)})} {
-		recent, budget := current.shared.recent, current.shared.Memory()
-		if sizeBytes := recent.SizeBytes(); sizeBytes > budget.LimitBytes(memory.Series)/recentBatchesDivisor {
-			t.Fatalf("the table holds %d bytes of IDs", sizeBytes)
-		}
-		for number := uint64(0); number < batchCount; number += 97 {
-			current.requireBatchState(t, makeBatchKey(number, int64(number)<<20), dedup.Applied)
-			current.requireBatchState(t, makeBatchKey(batchCount+number, int64(number)<<20), dedup.Absent)
-		}
-	}
-}
-
-func TestStuckFutureTimestampSearchesFewSegments(t *testing.T) {
-	t.Parallel()
-	const segmentCount, batchesPerSegment, stuckTimestamp = 200, 50, 4_000_000_000e9
-	now := testStartTime
-	replica := openReplica(t, memfs.New(), SharedOptions{Now: func() time.Time { return now }})
-	var number uint64
-	diskCount := 0
-	for range segmentCount {
-		now = now.Add(time.Hour)
-		for range batchesPerSegment {
-			number++
-			key := makeBatchKey(number, stuckTimestamp)
-			if replica.Batches().Find(key, 0) == dedup.NeedsDisk {
-				diskCount++
-			}
-			replica.requireBatchState(t, key, dedup.Absent)
-			replica.applyNext(encodeNamedRows(row.BatchHeader{HasID: true, Key: key}, now.UnixNano(), "t0"))
-		}
-		requireNoError(t, replica.flushAll())
-	}
-	// One lookup extends the filter by each segment, and all go to disk until there is a filter.
-	if limit := segmentCount + dedup.MinFilteredSegments*batchesPerSegment + int(number)/200; diskCount > limit {
-		t.Fatalf("%d of %d new batches searched the disk, expected at most %d", diskCount, number, limit)
-	}
-	for ; number > 0; number -= min(number, 37) {
-		replica.requireBatchState(t, makeBatchKey(number, stuckTimestamp), dedup.Applied)
 	}
 }

@@ -90,9 +90,11 @@ func (m *maintenance) initialize(s *Store) {
 func (m *maintenance) updateNeeds(current *manifest.Version) {
 	pending, dueSeconds := m.planner.ChooseUpdate(current)
 	current.UpdateDueSeconds.Store(dueSeconds)
-	current.NeedsMerge.Store(!current.LacksTombstones && m.policy.PlanMerge(current) != nil || m.planner.PlanBeforeMerge(current, nil, false) != nil ||
+	canMerge := !current.LacksTombstones
+	current.NeedsMerge.Store(canMerge && m.policy.PlanMerge(current) != nil || m.planner.PlanBeforeMerge(current, nil, false) != nil ||
 		m.planner.PlanAfterMerges(current, math.MinInt64) != nil)
-	current.NeedsIdleMerge.Store(pending != nil || !current.LacksTombstones && m.policy.PlanIdleMerge(current) != nil || m.planner.PlanBeforeMerge(current, nil, true) != nil)
+	current.NeedsIdleMerge.Store(pending != nil || canMerge && m.policy.PlanIdleMerge(current) != nil ||
+		m.planner.PlanBeforeMerge(current, nil, true) != nil)
 }
 
 // runJob performs one job, if any is due: a task on the rollups, or the merge that plan chooses. It reports whether there was one.
@@ -106,19 +108,20 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 	}
 	m.store.versions.HasDamagedRollups.Store(false)
 	snapshot := m.store.pinDurable()
+	current := snapshot.state.Version
 	var inputs []*manifest.Segment
-	if !snapshot.state.Version.LacksTombstones {
-		inputs = plan(snapshot.state.Version)
+	if !current.LacksTombstones {
+		inputs = plan(current)
 	}
-	task := m.planner.PlanBeforeMerge(snapshot.state.Version, inputs, isIdle)
+	task := m.planner.PlanBeforeMerge(current, inputs, isIdle)
 	// A backlog of merges takes turns with the rollups, once those lack a segment that merges no further.
-	pending := snapshot.state.Version.ListPendingSegments()
+	pending := current.ListPendingSegments()
 	if task == nil && (inputs == nil || m.hasMergedLast && len(pending) > 0 && m.policy.IsFull(pending[0])) {
 		nowSeconds := m.store.shared.options.Now().Unix()
 		if isIdle {
 			nowSeconds = rollups.NeverDue
 		}
-		task = m.planner.PlanAfterMerges(snapshot.state.Version, nowSeconds)
+		task = m.planner.PlanAfterMerges(current, nowSeconds)
 	}
 	m.hasMergedLast = task == nil
 	ctx, endJob := m.store.shared.options.Queue.BeginJob(ctx)
@@ -128,14 +131,14 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 			err = fmt.Errorf("write rollups at log index %d: %w", snapshot.DurableIndex(), err)
 		}
 	} else if inputs != nil {
-		if err = m.runner.Run(ctx, snapshot.state.Version, inputs, chooseEffort(inputs)); err != nil {
+		if err = m.runner.Run(ctx, current, inputs, chooseEffort(inputs)); err != nil {
 			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
 		}
 	}
 	if errors.Is(err, syscall.ENOSPC) && m.reclaimSpace(ctx, snapshot) {
 		err = nil
 	}
-	m.updateNeeds(snapshot.state.Version)
+	m.updateNeeds(current)
 	snapshot.Release()
 	m.store.versions.ReleaseTombstones()
 	return task != nil || inputs != nil, errors.Join(err, m.store.versions.RemoveObsolete())
@@ -153,7 +156,7 @@ func (m *maintenance) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isD
 	for rank, stored := range current.Segments {
 		if merge.NeedsCleanup(current, stored, floors) {
 			jobs = append(jobs, func() error {
-				return m.runner.Run(ctx, snapshot.state.Version, current.Segments[rank:rank+1], codec.Compact)
+				return m.runner.Run(ctx, current, current.Segments[rank:rank+1], codec.Compact)
 			})
 		}
 	}

@@ -8,7 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
@@ -241,5 +244,86 @@ func TestRebuildDoesNotOmitFinalRollupsThatBecomeDamaged(t *testing.T) {
 	sender.expected.requireEqual(t, receiver.Store)
 	if !errors.Is(err, ErrCorruption) {
 		t.Fatalf("the rebuild returned %v, expected ErrCorruption", err)
+	}
+}
+
+// countScannedRecords returns the number of rollup records that a scan of the first series receives.
+func countScannedRecords(t *testing.T, store *Store, omitted rollup.Fields) (recordCount int) {
+	snapshot := store.Snapshot()
+	defer snapshot.Release()
+	requireNoError(t, snapshot.NewReader().Scan(catalog.Selection{Fields: []row.FieldIndex{0}}, row.AllTime, &Scanner{
+		MaxWidth: segment.Day, Omitted: omitted,
+		VisitReadings: func(row.FieldIndex, []int64, *codec.Column, int, int) error { return nil },
+		VisitRecords: func(_ row.FieldIndex, records []rollup.Record) (int, error) {
+			recordCount += len(records)
+			return len(records), nil
+		},
+	}))
+	return recordCount
+}
+
+func TestIntegralsAvoidRollupsOfFormat5UntilTheyAreRebuilt(t *testing.T) {
+	t.Parallel()
+	store := newDailyStore(t, 4)
+	format := new(topology.ClusterFormat)
+	store.options.Format = format
+	fileSystem := store.fileSystem.Crash(nil)
+	requireNoError(t, openReplica(t, fileSystem, store.options).versions.CommitRollups(func(*manifest.RollupSet, *manifest.Version) {}))
+	fileSystem = fileSystem.Crash(nil)
+	reopened := openReplica(t, fileSystem, store.options)
+	integralCount, otherCount := countScannedRecords(t, reopened.Store, 0), countScannedRecords(t, reopened.Store, rollup.FieldIntegrals)
+	if integralCount != 0 || otherCount == 0 {
+		t.Fatalf("before the rebuild, scans with and without integrals got %d and %d records, expected none and some", integralCount, otherCount)
+	}
+	format.Raise(topology.Format6)
+	requireNoError(t, reopened.mergeAll())
+	reopened = openReplica(t, fileSystem.Crash(nil), store.options)
+	store.expected.requireEqual(t, reopened.Store)
+	if countScannedRecords(t, reopened.Store, 0) == 0 || len(reopened.versions.Current().Rollups.Outdated) > 0 {
+		t.Fatalf("after the rebuild and a restart the days %v are outdated, expected none and records with integrals", reopened.versions.Current().Rollups.Outdated)
+	}
+}
+
+func TestRollupFilesAreDurableBeforeTheirManifest(t *testing.T) {
+	t.Parallel()
+	store := newDailyStore(t, 2)
+	random := rand.New(rand.NewPCG(1, 2))
+	switchCount := 0
+	store.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationRename && strings.Contains(path, manifest.RollupFileName) {
+			switchCount++
+		}
+		for count := 0; count < 20 && operation == memfs.OperationSyncDirectory; count++ {
+			requireIntactRollups(t, openReplica(t, store.fileSystem.Crash(random), store.options).Store)
+		}
+		return nil
+	})
+	store.write(row.BatchHeader{}, makeNoise(random, powerSeries, selectDays(2, 1), 50e9)...)
+	store.expireReadings(1)
+	if switchCount == 0 || len(store.versions.Current().Rollups.Finals) == 0 {
+		t.Fatalf("%d manifest switches and %d final rollup files, expected some of each", switchCount, len(store.versions.Current().Rollups.Finals))
+	}
+}
+
+func TestEveryFlippedByteOfARollupFileIsDetected(t *testing.T) {
+	t.Parallel()
+	store := newDailyStore(t, 0)
+	store.write(row.BatchHeader{}, makeNoise(rand.New(rand.NewPCG(1, 1)), powerSeries, row.TimeRange{Min: 0, Max: 2 * segment.Hour}, 50e9)...)
+	store.expireReadings(1)
+	final := store.versions.Current().Rollups.Finals[0]
+	for offset := range final.Size {
+		fileSystem := store.fileSystem.Clone()
+		requireNoError(t, fileSystem.FlipBits(final.Path(), offset, 0x10))
+		damaged := openReplica(t, fileSystem, store.options)
+		snapshot := damaged.Snapshot()
+		err := store.expected.checkSummaries(snapshot.NewReader(), catalog.Selection{Fields: []row.FieldIndex{0}}, selectDays(0, 1), segment.TenMinutes)
+		if err != nil && !errors.Is(err, ErrCorruption) {
+			t.Fatalf("flip at offset %d: %v, expected the right answer or ErrCorruption", offset, err)
+		}
+		snapshot.Release()
+		requireNoError(t, damaged.Scrub(1<<40))
+		if _, isMissing := damaged.FindMissingRollups(); !isMissing {
+			t.Fatalf("the flip at offset %d of %d was not detected", offset, final.Size)
+		}
 	}
 }

@@ -20,7 +20,7 @@ type scrubState struct {
 	mutex       sync.Mutex
 	number      uint64
 	offset      int64
-	listingTime time.Time // Of the last search for missing files, or of the first call.
+	listingTime time.Time // The time of the last search for missing files, or of the first call.
 }
 
 // Scrub verifies about the next maxBytes of the files, and stops early at the end of a pass. A file that fails
@@ -74,7 +74,8 @@ func (s *Store) Scrub(maxBytes int64) error {
 	return nil
 }
 
-// VerifyFiles reads every file at once, where Scrub takes many calls. As there, a file that fails is no error.
+// VerifyFiles verifies all files in one call. A file that fails is no error: it appears in DamagedRanges or
+// FindMissingRollups, or Merge rebuilds it.
 func (s *Store) VerifyFiles(ctx context.Context) error {
 	snapshot := s.pinDurable()
 	defer snapshot.Release()

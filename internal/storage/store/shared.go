@@ -68,7 +68,7 @@ type Shared struct {
 	selectors                         selectorCompiler
 	catalogBytes, freeingCatalogCount atomic.Int64
 
-	lastGeneration atomic.Uint64 // See cacheGeneration.id.
+	lastGeneration atomic.Uint64 // The last cacheGeneration.id that was assigned.
 
 	flushWorkspaces workspacePool[memtable.Flusher]
 	mergeWorkspaces workspacePool[merge.Workspace]

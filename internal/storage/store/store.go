@@ -1,9 +1,3 @@
-// Package store holds one shard's readings: a memtable over the applied log entries, and the segments that
-// a manifest lists. docs/storage.md explains the design.
-//
-// A Store starts no goroutines and is deterministic. Apply, Seal and ReserveSeries are called by one goroutine
-// at a time. Flush, Merge, Compact, Scrub, Install, the download methods and the methods of
-// Reader do I/O. All other methods only take a mutex that is never held during I/O.
 package store
 
 import (
@@ -38,7 +32,7 @@ type Store struct {
 	catalog atomic.Pointer[catalog.Catalog]
 	batches *dedup.Index
 
-	// The locks are taken in the order of their declaration. A commit of versions precedes catalogState.
+	// The locks are taken in the order of their declaration. The mutex of a commit of versions follows scrub's.
 	maintenance  maintenance
 	flushMutex   sync.Mutex // Held by Flush and Install, which consume frozen memtables.
 	scrub        scrubState
@@ -46,14 +40,14 @@ type Store struct {
 
 	mutex          sync.Mutex
 	active         *memtable.Table
-	frozen         []*memtable.Table // Oldest first, and all newer than version.durable. Never modified in place.
+	frozen         []*memtable.Table // Oldest first, and all newer than the segments. Never modified in place.
 	floors         segment.Floors    // In force at the last applied entry.
-	directions     Directions        // Likewise.
+	directions     Directions        // In force at the last applied entry.
 	cache          *cacheGeneration  // Nil until the next snapshot.
-	definitionStep *definitionStep   // The last one whose rows snapshots see.
+	definitionStep *definitionStep   // The last extension of the catalog whose rows snapshots see.
 	seals          []sealRecord      // Oldest first. Never modified in place.
 	partial        partialDownload
-	snapshotCount  int // Of unreleased snapshots.
+	snapshotCount  int // The number of unreleased snapshots.
 }
 
 // Seal freezes what was applied since the last seal as a pending segment that ends at last, even if it is

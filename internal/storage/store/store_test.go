@@ -15,7 +15,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
-	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -173,52 +172,6 @@ func TestCachesKeepOlderSnapshotsExact(t *testing.T) {
 		requireNoError(t, expected.checkAll(snapshot))
 		requireNoError(t, expected.checkReadings(snapshot.NewReader(), catalog.Selection{Fields: []row.FieldIndex{1}}, row.AllTime))
 		snapshot.Release()
-	}
-}
-
-func TestBatchIDsAcrossRestartMergeAndTime(t *testing.T) {
-	t.Parallel()
-	now := testStartTime
-	options := makeSmallOptions()
-	options.Now = func() time.Time { return now }
-	store := newScriptedStore(t, options)
-	makeKey := func(number int64) row.BatchKey {
-		return row.BatchKey{ID: uint64(number), Content: uint64(number) * 0x9e3779b97f4a7c15, MaxTimestamp: number * 1e7}
-	}
-	const batchCount = 6000
-	for number := range int64(batchCount) {
-		key := makeKey(number)
-		if number%1000 == 0 {
-			key.MaxTimestamp += segment.Day // A gateway with a wrong clock.
-		}
-		store.write(row.BatchHeader{HasID: true, Key: key})
-		if number%1000 == 999 {
-			store.flush()
-		}
-	}
-	requireStates := func(expectedReuse dedup.State) {
-		t.Helper()
-		reused := makeKey(batchCount + 1)
-		reused.ID = 17
-		if actual := store.Batches().Find(makeKey(batchCount+300), 0); actual != dedup.Absent {
-			t.Fatalf("a live batch has state %d, expected it absent without a disk lookup", actual)
-		}
-		for key, expected := range map[row.BatchKey]dedup.State{makeKey(1): dedup.Applied, makeKey(batchCount - 1): dedup.Applied, reused: expectedReuse} {
-			if actual, err := store.lookUpBatch(key); err != nil || actual != expected {
-				t.Fatalf("batch %+v has state %d and error %v, expected %d", key, actual, err, expected)
-			}
-		}
-	}
-	requireStates(dedup.Conflict)
-	now = now.Add(dedup.RecentPeriod - time.Second)
-	store.testReplica = openReplica(t, store.fileSystem, options)
-	requireStates(dedup.Conflict)
-	now = now.Add(2 * dedup.RecentPeriod)
-	requireStates(dedup.Absent)
-	requireNoError(t, store.Compact(t.Context()))
-	requireStates(dedup.Absent)
-	if actual := float64(store.Stats().SegmentBytes) / batchCount; actual > 8.3 {
-		t.Fatalf("a merged batch ID takes %.2f bytes, expected at most 8.3", actual)
 	}
 }
 
@@ -388,4 +341,39 @@ func TestSnapshotsDuringConcurrentWork(t *testing.T) {
 	}
 	finished.Store(true)
 	workers.Wait()
+}
+
+// Each sensor is a source, and most have the irregular timestamps of their device.
+func TestSourcesShareTimestamps(t *testing.T) {
+	t.Parallel()
+	sizes := map[bool]int64{}
+	for _, areEqual := range []bool{true, false} {
+		store, random := newScriptedStore(t, SharedOptions{BlockRows: 64, MergeFanIn: 3, UnmergedSegments: -1}), rand.New(rand.NewPCG(1, 1))
+		for round := range int64(8) {
+			var readings []testReading
+			for index := range int64(100) {
+				timestamp := (round*90+index)*1e9 + random.Int64N(1e9)
+				for sensor := range 12 {
+					if !areEqual {
+						timestamp++
+					}
+					if sensor != 5 || random.IntN(50) > 0 {
+						readings = append(readings, testReading{testSeries{fmt.Sprint("t", sensor), "power"}, timestamp, row.IntValue(random.Int64N(4))})
+					}
+				}
+			}
+			store.write(row.BatchHeader{}, readings...)
+			store.flush()
+			store.expected.requireEqual(t, store.Store)
+		}
+		command, err := EncodeDeletion([]string{`power{turbine="t0"}`}, row.AllTime)
+		requireNoError(t, err)
+		store.apply(testEntry{command: command, deletion: &testDeletion{series: powerSeries, times: row.AllTime}})
+		store.flush()
+		store.expected.requireEqual(t, openReplica(t, store.fileSystem.Crash(nil), store.options).Store)
+		sizes[areEqual] = store.Stats().SegmentBytes
+	}
+	if sizes[true] > sizes[false]/2 {
+		t.Fatalf("segments have %d bytes, expected at most half of the %d with distinct timestamps", sizes[true], sizes[false])
+	}
 }

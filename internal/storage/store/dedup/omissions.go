@@ -27,7 +27,7 @@ func deriveOmissionKey(key row.BatchKey, fingerprint uint64) row.BatchKey {
 }
 
 // FindOmittedRows returns the ordinals of the rows that the applied batch with key has omitted.
-// The rows have passed CheckIDs with names as the store's catalog. It may read segments.
+// The rows have passed Store.CheckIDs with names as the store's catalog. It may read segments.
 func (x *Index) FindOmittedRows(key row.BatchKey, rows []byte, names *catalog.Catalog) (ordinals []int, err error) {
 	var fingerprints row.Fingerprints
 	for len(rows) > 0 {

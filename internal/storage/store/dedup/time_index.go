@@ -20,9 +20,10 @@ type timeEntry struct {
 	times row.TimeRange
 	// greatestMax is the greatest times.Max up to this element.
 	greatestMax int64
-	rank        int
-	lastIndex   topology.LogIndex // Of the segment.
-	span        Span              // Of the segment.
+	// rank, lastIndex and span describe the segment that has batches within times.
+	rank      int
+	lastIndex topology.LogIndex
+	span      Span
 }
 
 // AddSegment adds the segment with the given rank. Sort must follow the last call.

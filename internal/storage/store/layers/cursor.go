@@ -22,7 +22,7 @@ type cursor struct {
 	done bool
 
 	nextBlock  int
-	blockCount int // Of a segment.
+	blockCount int // The number of the field's blocks, if the fragment is in a segment.
 	position   int
 }
 

@@ -111,7 +111,7 @@ type fragment struct {
 
 	reader *segment.Reader // Nil for a memtable.
 	index  segment.SourceIndex
-	// Of a memtable.
+	// These fields are used only for a memtable.
 	blocks     []segment.Block
 	blockBytes int // The capacity of blocks.
 	pending    pendingRows

@@ -213,7 +213,8 @@ func (s *VersionSet) clearUnusedFiles(names []string, used []*StoredFile, isSusp
 	return s.QuarantineFiles(quarantined)
 }
 
-// reserveQuarantinedNumbers ensures that no new file gets the name of a quarantined one, so that a name identifies a file in LostSegments.
+// reserveQuarantinedNumbers ensures that no new file gets the name of a quarantined one. A name then identifies a file
+// in LostSegments.
 func (s *VersionSet) reserveQuarantinedNumbers() error {
 	files, _, err := s.ListQuarantine()
 	for _, file := range files {

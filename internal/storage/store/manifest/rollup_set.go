@@ -21,7 +21,7 @@ type RollupSet struct {
 	Index topology.LogIndex
 	// Invalid holds the whole days for which the derived files must not be used.
 	Invalid segment.TimeSet
-	// Directions is the declaration that new records follow. Those of the whole days in undeclared may predate it.
+	// Directions is the declaration that new records follow. Those of the whole days in Undeclared may predate it.
 	Directions string
 	Undeclared segment.TimeSet
 	// Outdated holds the whole days whose derived records may ignore staleness markers, as those of release 0.5.0 and earlier do.

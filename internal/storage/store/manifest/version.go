@@ -11,34 +11,42 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 )
 
-// Version is an immutable list of segments that together cover the log from index 1 without a gap.
-// They ascend by last index, and a later one overwrites an earlier one. Their ranges may overlap.
+// Version is an immutable list of segments that together cover the log from index 1 without a gap, and of the rollup files beside them.
 type Version struct {
+	// Segments ascend by last index, and a later one overwrites an earlier one. Their ranges may overlap.
+	// A segment's rank is its index in this list.
 	Segments []*Segment
 	Rollups  *RollupSet
-	Files    []*StoredFile // Of segments and rollups.
+	Files    []*StoredFile // The segments, and then the rollup files.
 	pendingTombstones
+
+	Durable    segment.Position // The last entry that the segments cover.
+	Floors     segment.Floors   // The retention floors in force at Durable.
+	Directions string           // The declaration of directions in force at Durable.
+	// A received or rewritten file can reflect entries after Durable. PurgedFloors are the floors below which a file lacks data,
+	// and PurgedIndex is the last entry that a file reflects. The version must not be read at an earlier index.
+	PurgedFloors segment.Floors
+	PurgedIndex  topology.LogIndex
+	// FinalFloor is the timestamp below which final rollups have replaced the readings.
+	FinalFloor int64
+
 	BatchTimes dedup.TimeIndex
 	// TimeBounds[i] is the greatest timestamp of the readings and archives in Segments[:i+1].
-	TimeBounds              []int64
-	Durable                 segment.Position
-	Floors, PurgedFloors    segment.Floors
-	PurgedIndex             topology.LogIndex
-	SizeBytes, ReadingCount int64
-	NewestTimestamp         int64
-	Directions              string // In force at Durable.
-	// FinalFloor is the timestamp below which final rollups have replaced the readings.
-	FinalFloor                         int64
-	RollupBytes, NewestRollupTimestamp int64
-	LargestFileBytes                   int64
-	HasArchives                        bool
-	PendingArchiveTimes                segment.TimeSet // Of the segments that the derived rollups may not reflect.
+	TimeBounds                             []int64
+	NewestTimestamp, NewestRollupTimestamp int64
+	// HasArchives means that a segment holds 10-minute summaries of an earlier release. PendingArchiveTimes has their times
+	// in the segments that the derived rollups may not reflect.
+	HasArchives         bool
+	PendingArchiveTimes segment.TimeSet
+
+	SizeBytes, ReadingCount       int64 // The totals of the segments.
+	RollupBytes, LargestFileBytes int64
 
 	// Options.PrepareVersion sets these fields, so that polling for background work plans nothing.
 	NeedsMerge, NeedsIdleMerge atomic.Bool
 	UpdateDueSeconds           atomic.Int64 // The Unix time at which the rollups need an update.
 
-	references int // Under Options.Mutex.
+	references int // Options.Mutex guards it.
 }
 
 // addRollups completes a version whose segments are set.

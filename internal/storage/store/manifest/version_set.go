@@ -171,7 +171,7 @@ func (s *VersionSet) ReleaseTombstones() {
 	s.ReleaseVersion(previous)
 }
 
-// setVersion requires Options.Mutex.
+// setVersion makes next the current version, and references its files. It requires Options.Mutex.
 func (s *VersionSet) setVersion(next *Version) {
 	for _, stored := range next.Files {
 		stored.references++
@@ -262,7 +262,7 @@ func (s *VersionSet) UnpinFile(stored *StoredFile) {
 	s.releaseFile(stored)
 }
 
-// releaseFile requires Options.Mutex.
+// releaseFile drops a reference to a file, which becomes obsolete with the last one. It requires Options.Mutex.
 func (s *VersionSet) releaseFile(stored *StoredFile) {
 	stored.references--
 	if stored.references == 0 {

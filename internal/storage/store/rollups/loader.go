@@ -25,7 +25,7 @@ type fileCursor struct {
 
 	source    row.SourceID
 	hasSource bool
-	chunks    []segment.Chunk // Of source.
+	chunks    []segment.Chunk // The chunks of source.
 
 	// The chunk that was last needed in part, since its other parts often follow.
 	decoded segment.Extent
@@ -37,7 +37,7 @@ type fileCursor struct {
 type fileCursors struct {
 	byFile  map[*manifest.Rollup]*fileCursor
 	storage []*fileCursor
-	count   int // Of the cursors that were opened.
+	count   int // The number of cursors that were opened.
 
 	scratch []rollup.Record
 	deleted []row.TimeRange

@@ -26,7 +26,7 @@ type updater struct {
 	*job
 	// The current source.
 	modified segment.TimeSet // The 10-minute buckets that may have changed.
-	rowCount int             // In the fragments that modify them.
+	rowCount int             // The number of rows in the fragments that modify those buckets.
 	minDepth uint8
 
 	days, input, dirty, finerDirty segment.TimeSet
