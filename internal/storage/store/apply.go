@@ -89,7 +89,8 @@ func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 		oldCount := row.FieldIndex(definitions.FieldCount(source))
 		workspace.fields = definitions.DefineFields(workspace.fields[:0], source, names)
 		if newCount := row.FieldIndex(definitions.FieldCount(source)); newCount > oldCount {
-			s.active.DefinedFields = append(s.active.DefinedFields, series.Range{First: series.MakeID(source, oldCount), Last: series.MakeID(source, newCount-1)})
+			defined := series.Range{First: series.MakeID(source, oldCount), Last: series.MakeID(source, newCount-1)}
+			s.active.DefinedFields = append(s.active.DefinedFields, defined)
 		}
 		numbered = row.AppendResolvedRow(numbered, encoded, source, workspace.fields)
 		resolution = row.AppendResolution(resolution, source, workspace.fields)

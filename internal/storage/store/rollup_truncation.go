@@ -95,7 +95,8 @@ func (s *Store) moveFinalsToQuarantine(index topology.LogIndex) error {
 	if len(names) == 0 {
 		return nil
 	}
-	s.shared.options.Logger.Warn("final rollups that may predate a forced recovery are quarantined, and fetched again", "directory", s.directory.Path, "files", names)
+	s.shared.options.Logger.Warn("final rollups that may predate a forced recovery are quarantined, and fetched again",
+		"directory", s.directory.Path, "files", names)
 	return s.directory.QuarantineFiles(names)
 }
 

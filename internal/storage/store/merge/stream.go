@@ -17,7 +17,8 @@ func (s *segmentStream) canSkipUnread(times row.TimeRange) bool {
 	}
 	return times.Max < s.job.floors.Readings || slices.ContainsFunc(s.tombstones, func(tombstone *segment.Tombstone) bool {
 		deleted := tombstone.TimesOf(s.source)
-		return deleted.Contains(times.Min) && deleted.Contains(times.Max) && tombstone.Series.FindCoverage(s.source&^segment.ArchiveSource) == series.AllFields
+		return deleted.Contains(times.Min) && deleted.Contains(times.Max) &&
+			tombstone.Series.FindCoverage(s.source&^segment.ArchiveSource) == series.AllFields
 	})
 }
 

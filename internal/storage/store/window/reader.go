@@ -244,21 +244,14 @@ func (o *Options) chooseWindowStart(query *Query, edge int64) (first int64, isSu
 
 // findLiveEdge estimates the newest timestamp of the entry's series, from times.Min on. It
 // takes a median, so that a few wrong clocks and silent sensors have no effect.
-func (r *Reader) findLiveEdge(entry *windowEntry, times row.TimeRange) (int64, error) {
+func (r *Reader) findLiveEdge(entry *windowEntry, times row.TimeRange) (edge int64, err error) {
 	samples := make([]int64, 0, windowSampleCount)
 	for series := range entry.listSamples() {
-		newest := int64(math.MinInt64)
+		var newest int64
 		if entry.table != nil {
 			newest = entry.table.NewestTimestamp(series)
-		} else {
-			err := r.source.Latest(entry.selectSeries(series), row.TimeRange{Min: times.Min, Max: math.MaxInt64},
-				func(_ row.FieldIndex, timestamp int64, _ row.Value) error {
-					newest = timestamp
-					return nil
-				})
-			if err != nil {
-				return 0, err
-			}
+		} else if newest, err = r.readNewestTimestamp(entry.selectSeries(series), times.Min); err != nil {
+			return 0, err
 		}
 		if newest >= times.Min {
 			samples = append(samples, newest)
@@ -269,6 +262,17 @@ func (r *Reader) findLiveEdge(entry *windowEntry, times row.TimeRange) (int64, e
 	}
 	slices.Sort(samples)
 	return min(samples[(len(samples)-1)/2], 2*maxWindowTimestamp-1), nil
+}
+
+// readNewestTimestamp returns the greatest timestamp of a series from start on, or math.MinInt64. It is a function of its own
+// because its visitor's variable escapes to the heap, which a query that finds its window must not pay for.
+func (r *Reader) readNewestTimestamp(selection catalog.Selection, start int64) (int64, error) {
+	newest := int64(math.MinInt64)
+	err := r.source.Latest(selection, row.TimeRange{Min: start, Max: math.MaxInt64}, func(_ row.FieldIndex, timestamp int64, _ row.Value) error {
+		newest = timestamp
+		return nil
+	})
+	return newest, err
 }
 
 // readBuckets returns nil if there are too many.
