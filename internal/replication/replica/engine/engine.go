@@ -39,6 +39,8 @@ const (
 	// With two workers, a long merge or a slow sync holds up no other shard, even on one core.
 	minWorkerCount = 2
 	maxWorkerCount = 4
+	// maxCombinedInputs bounds the delay of outputs while inputs keep arriving.
+	maxCombinedInputs = 16
 )
 
 // Config configures an Engine. replica.HostOptions describes the fields of the same name.
@@ -92,12 +94,17 @@ type Engine struct {
 	alarm                                 *poller.Alarm
 	batchDelay                            time.Duration
 
+	// waitingInputCount is the number of calls of update that wait for mutex.
+	waitingInputCount atomic.Int64
+
 	mutex     sync.Mutex
 	host      *replica.Host
 	isStopped bool
+	// combinedInputCount is the number of inputs whose outputs have not been emitted.
+	combinedInputCount int
 	// alarmDue is the alarm's setting, or zero once it has expired.
 	alarmDue time.Duration
-	// finishedWrites have got their outcomes during the current input.
+	// finishedWrites have got their outcomes since the last outputs.
 	finishedWrites []*blockingWrite
 	ticks          tickSchedule
 }
@@ -155,8 +162,13 @@ func Start(config Config) (*Engine, error) {
 }
 
 // update applies an input to the Host and emits its outputs. It reports false after Stop.
+//
+// While other inputs wait for the mutex, it leaves the outputs to the last of them. One frame per peer then serves them all,
+// so the cost of an input falls as the queue grows, and the mutex is not held across a system call for each.
 func (e *Engine) update(input func()) bool {
+	e.waitingInputCount.Add(1)
 	e.mutex.Lock()
+	e.waitingInputCount.Add(-1)
 	defer e.mutex.Unlock()
 	defer fatal.ExitOnPanic()
 	if e.isStopped {
@@ -164,6 +176,11 @@ func (e *Engine) update(input func()) bool {
 	}
 	input()
 	e.host.Advance()
+	if e.waitingInputCount.Load() > 0 && e.combinedInputCount < maxCombinedInputs && !e.isStopped {
+		e.combinedInputCount++
+		return true
+	}
+	e.combinedInputCount = 0
 	e.emitOutputs()
 	e.reportFinishedWrites()
 	return true
