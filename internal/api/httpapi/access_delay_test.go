@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
@@ -26,13 +27,14 @@ type delayedCluster struct {
 }
 
 func (c *delayedCluster) Subscribe(observe func(*clustermap.Map)) { c.observe = observe }
-func (c *delayedCluster) RefreshMap(ctx context.Context) error {
-	return c.deliverMap(ctx, c.groupDelay)
+func (c *delayedCluster) ReadMap(ctx context.Context, level mapsync.ReadLevel) (*clustermap.Map, error) {
+	delay := c.groupDelay
+	if level == mapsync.NodeQuorum {
+		delay = c.peerDelay
+	}
+	return &clustermap.Map{Records: c.records}, c.deliverMap(ctx, delay)
 }
 
-func (c *delayedCluster) CompareMaps(ctx context.Context) error {
-	return c.deliverMap(ctx, c.peerDelay)
-}
 func (*delayedCluster) ReplicateMap(context.Context) []string { return nil }
 
 func (c *delayedCluster) UpdateRecord(_ context.Context, key string, change func(string) (string, error)) (err error) {

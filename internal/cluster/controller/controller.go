@@ -33,12 +33,12 @@ type controller struct {
 
 	// mutex guards the four fields below.
 	mutex sync.Mutex
-	// BusyShards holds the shards that have a worker, each with the worker's planned move.
+	// busyShards holds the shards that have a worker, each with the worker's planned move.
 	busyShards map[topology.ShardID]*placement.Move
 	// downSince holds, for each unreachable node, when it first missed a request for its report.
 	downSince map[topology.NodeID]time.Time
 	moves     *moveMonitor
-	// FailedNodes is the latest result of trackFailedNodes.
+	// failedNodes is the latest result of trackFailedNodes.
 	failedNodes map[topology.NodeID]bool
 
 	latestObservation atomic.Pointer[observation.Snapshot]
@@ -65,7 +65,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.logger.Info("controller started", "map_version", r.cache.Map().Version)
 	if consensus.EpochOf(c.term) > 0 {
 		// A forced recovery may have lost versions that other nodes have cached.
-		c.synchronizeMaps(ctx, observation.Collect(ctx, r.local.Endpoint, r.cache.Map(), r.cache.Map().ListNodeIDs()))
+		c.runner.syncer.SynchronizeNodes(ctx, observation.Collect(ctx, r.local.Endpoint, r.cache.Map(), r.cache.Map().ListNodeIDs()))
 	}
 	status, _ := r.local.FindReplicaStatus(topology.MetadataShard)
 	err = c.update(func(next *clustermap.Map) error {
@@ -153,7 +153,7 @@ func (c *controller) reconcile(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
-	c.workers.Go(func() { c.synchronizeMaps(ctx, observed) })
+	c.workers.Go(func() { c.runner.syncer.SynchronizeNodes(ctx, observed) })
 	c.latestObservation.Store(observed)
 	c.trackDownNodes(observed)
 	now := time.Now()
@@ -265,19 +265,6 @@ func (c *controller) runPushes(ctx context.Context) {
 		previous = current
 		rpc.Sleep(ctx, current.ScaleInterval(20*time.Millisecond, 2*time.Millisecond))
 	}
-}
-
-// synchronizeMaps sends the map to the nodes that a push has missed, and fetches a newer one.
-func (c *controller) synchronizeMaps(ctx context.Context, observed *observation.Snapshot) {
-	var stale []topology.NodeID
-	for id, report := range observed.Reports {
-		if report.MapVersion < observed.Map.Version {
-			stale = append(stale, id)
-		} else if report.MapVersion > c.runner.cache.Map().Version {
-			c.runner.syncer.ExchangeHandshakes(ctx, c.runner.cache.FindAddresses(id))
-		}
-	}
-	c.runner.syncer.PushMap(ctx, c.runner.cache.Map().Encoded(), stale)
 }
 
 func (c *controller) trackDownNodes(observed *observation.Snapshot) {

@@ -31,7 +31,7 @@ type Cache struct {
 	subscribers []func(*clustermap.Map)
 	// removalReason is set once removed is closed.
 	removalReason error
-	// StaleNodes is keyed by peer address.
+	// staleNodes is keyed by peer address.
 	staleNodes map[string]staleNode
 	// presentAncestry and staleReason are set once stale is closed.
 	presentAncestry clustermap.Ancestry

@@ -39,7 +39,7 @@ func (s *Syncer) runGossip(ctx context.Context, isController func() bool) error 
 			s.contactFormerSeed(ctx)
 		}
 		nodes := s.cache.Map().Nodes
-		s.ExchangeHandshakes(ctx, s.cache.FindAddresses(nodes[rand.N(len(nodes))].ID))
+		s.FetchFromNode(ctx, nodes[rand.N(len(nodes))].ID)
 	}
 	return nil
 }
@@ -101,9 +101,7 @@ func (s *Syncer) fetchNewerMaps(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case announced := <-s.newerMapAnnounced:
-			if announced.version > s.cache.Map().Version {
-				s.ExchangeHandshake(ctx, announced.address)
-			}
+			s.fetchIfNewer(ctx, announced)
 		}
 	}
 }

@@ -218,3 +218,17 @@ func (s *Syncer) CompareWithSeeds(ctx context.Context) (isConfirmed bool, err er
 	}
 	return false, err
 }
+
+// FetchFromNode installs the map of another member if it is newer, and reports whether that member has answered.
+func (s *Syncer) FetchFromNode(ctx context.Context, id topology.NodeID) bool {
+	addresses := s.cache.FindAddresses(id)
+	return len(addresses) > 0 && s.ExchangeHandshake(ctx, addresses[0]) == s.cache.Map().ClusterID
+}
+
+// fetchIfNewer fetches a map unless the cache has its version, and reports whether the cache has that version afterwards.
+func (s *Syncer) fetchIfNewer(ctx context.Context, announced announcedMap) bool {
+	if announced.version > s.cache.Map().Version {
+		s.ExchangeHandshake(ctx, announced.address)
+	}
+	return announced.version <= s.cache.Map().Version
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
@@ -62,4 +63,17 @@ func (s *Syncer) ReplicateMap(ctx context.Context) (unconfirmedNodes []string) {
 		}
 	})
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+// SynchronizeNodes sends the map to the observed nodes that a push has missed, and fetches it from those that have a newer one.
+func (s *Syncer) SynchronizeNodes(ctx context.Context, observed *observation.Snapshot) {
+	var outdated []topology.NodeID
+	for id, report := range observed.Reports {
+		if report.MapVersion < observed.Map.Version {
+			outdated = append(outdated, id)
+		} else if report.MapVersion > s.cache.Map().Version {
+			s.FetchFromNode(ctx, id)
+		}
+	}
+	s.PushMap(ctx, s.cache.Map().Encoded(), outdated)
 }

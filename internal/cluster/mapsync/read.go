@@ -3,7 +3,6 @@ package mapsync
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -15,12 +14,40 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
+// ReadLevel says how current a map must be, and so which other nodes its read needs.
+type ReadLevel int
+
+const (
+	// Cached needs no other node, and may be arbitrarily old. Cache.Map returns the same map.
+	Cached ReadLevel = iota
+	// NodeQuorum includes every map that ReplicateMap put on all nodes before the read, even if one node runs on an old disk.
+	// It needs two nodes with data, counting this one, unless the cluster has only one. It works without the metadata group.
+	NodeQuorum
+	// Linearizable includes every update that was acknowledged before the read. It needs the controller, and writes nothing.
+	Linearizable
+)
+
+// ReadMap brings the cache up to level, and returns its map. It retries until ctx ends.
+func (s *Syncer) ReadMap(ctx context.Context, level ReadLevel) (*clustermap.Map, error) {
+	var err error
+	switch {
+	case s.cache.Map() == nil:
+		err = rpc.ErrStarting
+	case level == NodeQuorum:
+		err = s.fetchFromQuorum(ctx)
+	case level == Linearizable:
+		err = s.fetchFromController(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.cache.Map(), nil
+}
+
 // RefreshProcedure asks the controller for its encoded map, if that is newer than the given version.
 var RefreshProcedure = rpc.Procedure[uint64, []byte]{Path: "/cluster/v1/refresh"}
 
-// RefreshMap returns nil once the local map has every update that was acknowledged
-// before the call. It writes nothing, and retries until ctx ends.
-func (s *Syncer) RefreshMap(ctx context.Context) error {
+func (s *Syncer) fetchFromController(ctx context.Context) error {
 	engine := s.local.Engine()
 	if engine == nil {
 		return rpc.ErrStarting
@@ -30,7 +57,9 @@ func (s *Syncer) RefreshMap(ctx context.Context) error {
 		leader := engine.FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, isRetry)[0]
 		if leader != 0 {
 			var encoded []byte
-			encoded, err = RefreshProcedure.Call(ctx, s.local.Endpoint, leader, s.cache.Map().ScaleInterval(rpc.CallTimeout, 3*time.Millisecond), s.cache.Map().Version)
+			current := s.cache.Map()
+			timeout := current.ScaleInterval(rpc.CallTimeout, 3*time.Millisecond)
+			encoded, err = RefreshProcedure.Call(ctx, s.local.Endpoint, leader, timeout, current.Version)
 			if err == nil {
 				if encoded == nil {
 					return nil
@@ -46,20 +75,14 @@ func (s *Syncer) RefreshMap(ctx context.Context) error {
 	}
 }
 
-// ReplicateMap and CompareMaps let a node learn of a record without the metadata group: the
-// first puts it on the disks of all nodes, and the second reads the maps of two, of which one may be on an old disk.
-
-// peerSampleSize is the number of nodes that CompareMaps asks at a time.
+// peerSampleSize is the number of nodes that a NodeQuorum read asks at a time.
 const peerSampleSize = 8
 
 // compareWithNode installs the node's map if it is newer, and reports whether that map is the node's own.
 // A node without any log may have come from an empty disk, and copied the map of one on an old disk.
 func (s *Syncer) compareWithNode(ctx context.Context, id topology.NodeID) bool {
-	if id != s.local.NodeID() {
-		addresses := s.cache.FindAddresses(id)
-		if len(addresses) == 0 || s.ExchangeHandshake(ctx, addresses[0]) != s.cache.Map().ClusterID {
-			return false
-		}
+	if id != s.local.NodeID() && !s.FetchFromNode(ctx, id) {
+		return false
 	}
 	report, err := observation.ReportProcedure.Call(ctx, s.local.Endpoint, id, rpc.CallTimeout, struct{}{})
 	return err == nil && slices.ContainsFunc(report.Replicas, func(replica observation.ReplicaReport) bool { return replica.LastIndex > 0 })
@@ -74,14 +97,9 @@ func (s *Syncer) isDiskTrusted() bool {
 	return isFound && !status.IsRecovering
 }
 
-// CompareMaps returns nil once the local map has the records of every ReplicateMap that all nodes confirmed before the call.
-// It needs two nodes with data, counting this one, unless the cluster has only one, and retries until ctx ends.
-func (s *Syncer) CompareMaps(ctx context.Context) error {
+func (s *Syncer) fetchFromQuorum(ctx context.Context) error {
 	for {
 		current := s.cache.Map()
-		if current == nil {
-			return rpc.ErrStarting
-		}
 		peers := slices.DeleteFunc(current.ListNodeIDs(), func(id topology.NodeID) bool { return id == s.local.NodeID() })
 		if len(peers) == 0 && s.isDiskTrusted() {
 			return nil
@@ -105,62 +123,6 @@ func (s *Syncer) CompareMaps(ctx context.Context) error {
 	}
 }
 
-// collectMaps installs the newest map that the other nodes have cached, without the metadata group. A majority of that
-// group's present voters have their data and a map that lists them, so fewer nodes than that may stay silent.
-// Nodes that the map lacks have until announcementDeadline to announce theirs.
-func (s *Syncer) collectMaps(ctx context.Context) error {
-	hasAnswered := map[topology.NodeID]bool{s.local.NodeID(): true}
-	for attempt := 1; ; attempt++ {
-		announcementErr := s.fetchAnnouncedMap(ctx)
-		isDeadlineOver := time.Now().After(s.announcementDeadline)
-		current := s.cache.Map()
-		silent := slices.DeleteFunc(slices.Clone(current.Nodes), func(node clustermap.Node) bool { return node.Dead || hasAnswered[node.ID] })
-		isAnswered := make([]bool, len(silent))
-		rpc.ForEachConcurrently(silent, func(index int, node clustermap.Node) {
-			addresses := s.cache.FindAddresses(node.ID)
-			isAnswered[index] = len(addresses) > 0 && s.ExchangeHandshake(ctx, addresses[0]) == current.ClusterID
-		})
-		var names []string
-		for index, node := range silent {
-			hasAnswered[node.ID] = isAnswered[index]
-			if !isAnswered[index] {
-				names = append(names, node.Name)
-			}
-		}
-		if s.cache.Map() != current { // It may list further nodes.
-			continue
-		}
-		if isDeadlineOver && len(names) <= len(current.Group(topology.MetadataShard).Replicas)/2 {
-			return announcementErr
-		}
-		isRunning := rpc.Sleep(ctx, current.ScaleInterval(100*time.Millisecond, 2*time.Millisecond))
-		if !isRunning {
-			return ctx.Err()
-		}
-		if attempt >= collectAttempts {
-			return fmt.Errorf("the metadata group waits for %d nodes, among them %v: start them, or run `sensorlog node vouch %s` if this disk is current",
-				len(names), names[:min(len(names), 10)], s.local.Self.Name)
-		}
-	}
-}
-
-// collectAttempts bounds collectMaps, whose caller repeats it for as long as it is needed.
-const collectAttempts = 50
-
-// fetchAnnouncedMap returns an error if a peer has a newer map that this node has not obtained.
-func (s *Syncer) fetchAnnouncedMap(ctx context.Context) error {
-	announced := s.announcedMap.Load()
-	if announced == nil || announced.version <= s.cache.Map().Version {
-		return nil
-	}
-	s.ExchangeHandshake(ctx, announced.address)
-	if version := s.cache.Map().Version; version < announced.version {
-		return fmt.Errorf("the node at %s has cluster map version %d, and this node only %d: start that node, or run `sensorlog node vouch %s` if this disk is current",
-			announced.address, announced.version, version, s.local.Self.Name)
-	}
-	return nil
-}
-
 // newestMapAttempts bounds the observations of ObserveWithNewestMap.
 const newestMapAttempts = 8
 
@@ -180,9 +142,7 @@ func (s *Syncer) ObserveWithNewestMap(ctx context.Context) (*observation.Snapsho
 		if isControlled || newest.version <= current.Version {
 			return observed, nil
 		}
-		if newest.version > s.cache.Map().Version {
-			s.ExchangeHandshake(ctx, newest.address)
-		}
+		s.fetchIfNewer(ctx, newest)
 	}
 	return nil, rpc.Refusef("nothing was changed: the node at %s has cluster map version %d, and this node only %d; run the command on that node, "+
 		"or restart this one if that node is lost for good", newest.address, newest.version, s.cache.Map().Version)

@@ -1,5 +1,6 @@
 // Package mapsync keeps each node's copy of the cluster map current. Cache holds the copy in memory and on disk.
 // Syncer spreads newer maps by handshakes and pushes, and stops a node that is on the stale side of a split.
+// A caller that needs more than the cached map states a ReadLevel to Syncer.ReadMap.
 package mapsync
 
 import (
@@ -17,7 +18,7 @@ import (
 type Syncer struct {
 	local *localnode.Process
 	cache *Cache
-	// AnswerAsNonMember completes the reply to a handshake and returns true, unless the node has an identity.
+	// answerAsNonMember completes the reply to a handshake and returns true, unless the node has an identity.
 	answerAsNonMember func(HandshakeRequest, *HandshakeReply) bool
 	// announcementDeadline ends the wait of a stored identity for nodes that have a newer map.
 	announcementDeadline time.Time

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
@@ -37,7 +38,7 @@ type Precondition struct {
 	RequestID   string `json:"request_id"`
 }
 
-// String returns the input of ParsePrecondition, or "" for the zero value.
+// string returns the input of ParsePrecondition, or "" for the zero value.
 func (p Precondition) String() string {
 	if p == (Precondition{}) {
 		return ""
@@ -143,14 +144,14 @@ func (c *adminChange) appendToLog(next *clustermap.Map) error {
 func (c *Client) IssuePrecondition(ctx context.Context) (Precondition, error) {
 	refreshCtx, cancel := context.WithTimeout(ctx, rpc.OperationTimeout)
 	defer cancel()
-	if err := c.syncer.RefreshMap(refreshCtx); err != nil {
+	current, err := c.syncer.ReadMap(refreshCtx, mapsync.Linearizable)
+	if err != nil {
 		return Precondition{}, fmt.Errorf("nothing was changed: reading the cluster map: %w", err)
 	}
 	// A client that has disconnected before the read may have made a later change, which the precondition would permit to undo.
 	if err := ctx.Err(); err != nil {
 		return Precondition{}, fmt.Errorf("nothing was changed: %w", err)
 	}
-	current := c.cache.Map()
 	log, err := decodeAdminLog(current)
 	if err != nil || current.FormatVersion < topology.Format6 {
 		return Precondition{}, err

@@ -47,7 +47,7 @@ func (s *server) handleReplica(ctx context.Context, request Request) (reply Repl
 		return reply, rpc.Refusef("shard %d does not exist", shard)
 	}
 	if s.cache.Map().Group(shard).Version < request.GroupVersion {
-		s.syncer.ExchangeHandshakes(ctx, s.cache.FindAddresses(request.Caller))
+		s.syncer.FetchFromNode(ctx, request.Caller)
 	}
 	if slices.Contains([]Operation{Inspect, Create, Drop}, request.Operation) {
 		s.replicaMutex.Lock()

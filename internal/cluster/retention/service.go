@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -32,7 +33,7 @@ const (
 type Cluster interface {
 	Map() *clustermap.Map
 	Subscribe(observe func(*clustermap.Map))
-	RefreshMap(ctx context.Context) error
+	ReadMap(ctx context.Context, level mapsync.ReadLevel) (*clustermap.Map, error)
 	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
 	ChangeRecord(ctx context.Context, subject, key string, change func(previous string) (string, error)) error
 }
@@ -277,7 +278,7 @@ func (s *Service) logFloors(ctx context.Context) error {
 		// Unlike floors, directions have no order: those of the shard may be newer than this node's map.
 		refreshCtx, cancel := context.WithTimeout(ctx, logInterval)
 		defer cancel()
-		if err := s.config.Cluster.RefreshMap(refreshCtx); err != nil {
+		if _, err := s.config.Cluster.ReadMap(refreshCtx, mapsync.Linearizable); err != nil {
 			return err
 		}
 		current = *s.current.Load()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
@@ -78,9 +79,9 @@ func (c *testCluster) ChangeRecord(ctx context.Context, _, key string, change fu
 	return c.UpdateRecord(ctx, key, change)
 }
 
-func (c *testCluster) RefreshMap(context.Context) error {
+func (c *testCluster) ReadMap(context.Context, mapsync.ReadLevel) (*clustermap.Map, error) {
 	c.observe(c.Map())
-	return nil
+	return c.Map(), nil
 }
 
 func (c *testCluster) Status() []replica.Status {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 )
 
 // Without TLS, the first token makes tokens required, and no node can miss that:
@@ -37,9 +39,9 @@ func (s *TokenStore) Run(ctx context.Context) {
 // runConfirmation succeeds if the metadata group answers. Another node suffices unless a first token is announced and not known.
 func (s *TokenStore) runConfirmation(ctx context.Context) error {
 	results := make(chan error, 2)
-	go func() { results <- s.cluster.RefreshMap(ctx) }()
+	go func() { results <- s.readCommittedTokens(ctx) }()
 	go func() {
-		err := s.cluster.CompareMaps(ctx)
+		_, err := s.cluster.ReadMap(ctx, mapsync.NodeQuorum)
 		if err == nil && s.isAnnounced.Load() && !s.IsRequired() {
 			err = errors.New("the creation of a first token has begun")
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 )
 
 // agentWithPeer reaches one other node, whose map has peerRecords.
@@ -17,9 +18,13 @@ type agentWithPeer struct {
 	peerRecords map[string]string
 }
 
-func (a *agentWithPeer) CompareMaps(context.Context) error {
-	a.observe(&clustermap.Map{Records: a.peerRecords})
-	return nil
+func (a *agentWithPeer) ReadMap(ctx context.Context, level mapsync.ReadLevel) (*clustermap.Map, error) {
+	if level != mapsync.NodeQuorum {
+		return a.fakeAgent.ReadMap(ctx, level)
+	}
+	current := &clustermap.Map{Records: a.peerRecords}
+	a.observe(current)
+	return current, nil
 }
 
 func TestPeerConfirmsOnlyWithoutAnAnnouncement(t *testing.T) {

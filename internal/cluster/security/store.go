@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 )
 
 // ErrInvalidToken reports a token that is certainly not valid.
@@ -19,8 +20,7 @@ var ErrInvalidToken = errors.New("the token is unknown, revoked or expired")
 // Cluster is the part of metadata.Records that replicates the tokens.
 type Cluster interface {
 	Subscribe(observe func(*clustermap.Map))
-	RefreshMap(ctx context.Context) error
-	CompareMaps(ctx context.Context) error
+	ReadMap(ctx context.Context, level mapsync.ReadLevel) (*clustermap.Map, error)
 	ReplicateMap(ctx context.Context) (unconfirmedNodes []string)
 	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
 	ChangeRecord(ctx context.Context, subject, key string, change func(previous string) (string, error)) error
@@ -51,7 +51,7 @@ type tokenIndex struct {
 // NewTokenStore follows the tokens of cluster. hasCertificates says that the node runs with TLS.
 func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
 	s := &TokenStore{cluster: cluster, hasCertificates: hasCertificates}
-	s.refresh.function = cluster.RefreshMap
+	s.refresh.function = s.readCommittedTokens
 	s.confirmation.function = s.runConfirmation
 	s.index.Store(&tokenIndex{})
 	cluster.Subscribe(func(clusterMap *clustermap.Map) {
@@ -113,4 +113,10 @@ var secretPattern = regexp.MustCompile(secretPrefix + `\w+`)
 // RedactSecrets hides the secrets in text that is to be logged.
 func RedactSecrets(text string) string {
 	return secretPattern.ReplaceAllString(text, secretPrefix+"...")
+}
+
+// readCommittedTokens returns nil once the store has every change of the tokens that was acknowledged before the call.
+func (s *TokenStore) readCommittedTokens(ctx context.Context) error {
+	_, err := s.cluster.ReadMap(ctx, mapsync.Linearizable) // The subscription updates the index.
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 )
 
 // fakeGroup is the committed state of a metadata group.
@@ -28,20 +29,22 @@ type fakeAgent struct {
 
 func (a *fakeAgent) Subscribe(observe func(*clustermap.Map)) { a.observe = observe }
 
-func (a *fakeAgent) RefreshMap(context.Context) error {
+func (a *fakeAgent) ReadMap(_ context.Context, level mapsync.ReadLevel) (*clustermap.Map, error) {
+	if level == mapsync.NodeQuorum {
+		return nil, errors.New("no other node answers")
+	}
 	a.group.mutex.Lock()
 	a.group.refreshCount++
 	record, isDown := a.group.record, a.group.isDown
 	a.group.mutex.Unlock()
 	time.Sleep(10 * time.Millisecond)
 	if isDown {
-		return errors.New("the metadata group has no leader")
+		return nil, errors.New("the metadata group has no leader")
 	}
-	a.observe(&clustermap.Map{Records: map[string]string{recordKey: record}})
-	return nil
+	current := &clustermap.Map{Records: map[string]string{recordKey: record}}
+	a.observe(current)
+	return current, nil
 }
-
-func (a *fakeAgent) CompareMaps(context.Context) error { return errors.New("no other node answers") }
 
 func (a *fakeAgent) ReplicateMap(context.Context) []string { return nil }
 
