@@ -18,174 +18,217 @@ const (
 	minStallTimeout = 10 * time.Second
 	// maxStallDoublings limits the growth of a shard's timeout over consecutive stalled moves.
 	maxStallDoublings = 6
+	// maxProgressTimeout bounds how long the status takes a membership change without progress for a normal one.
+	maxProgressTimeout = 5 * time.Minute
 )
 
-// moveMonitor finds the moves whose learner does not gain on its leader: it is cut off from
-// it, its disk fails, or it is slower than the writes. It is not safe for concurrent use.
-type moveMonitor struct {
-	timeout      time.Duration
-	learners     map[topology.ShardID]*learnerProgress
-	avoidedUntil map[topology.NodeID]time.Time
-	changes      map[topology.ShardID]*changeProgress
+// movePhase is the state of a shard's membership change at the latest observation.
+type movePhase int
+
+const (
+	// phaseIdle means that the shard needs no change.
+	phaseIdle movePhase = iota
+	// phaseChanging covers the steps before and after a catch-up, and the pauses between failed attempts.
+	phaseChanging
+	// phaseCatchingUp means that the leader has a learner, which the move waits for.
+	phaseCatchingUp
+)
+
+// moveRecord is all that the controller remembers of one shard's membership change. A change spans every attempt
+// to leave one set of voters, so neither a canceled move nor a new learner hides that it makes no progress.
+type moveRecord struct {
+	phase movePhase
+	// voters is the set that the change started from.
+	voters []topology.ReplicaID
+	// progressTime is when the change began or last made progress, and attemptTime when the shard last had a move or a task.
+	progressTime, attemptTime time.Time
+	// maxDownloadedBytes is the most that one download has received since a learner last gained on its leader.
+	maxDownloadedBytes int64
+	// lastFailure is the error of the latest attempt that failed.
+	lastFailure string
+	// learner outlasts the change, so that the next attempt inherits its doublings.
+	learner learnerProgress
+	// hasUsedLearner means that learner belongs to this change, and not to an earlier one.
+	hasUsedLearner bool
 }
 
-// learnerProgress describes the latest learner of a shard.
+// learnerProgress describes the latest new replica of a shard.
 type learnerProgress struct {
 	id topology.ReplicaID
-	// leastLag is the fewest committed entries that the learner has lacked.
-	leastLag  uint64
+	// leastLag is the fewest committed entries that the learner has lacked. It is valid if isLagKnown.
+	leastLag   topology.LogIndex
+	isLagKnown bool
+	// isStalled is set once leastLag has not fallen until deadline. The move is then canceled.
 	deadline  time.Time
 	isStalled bool
 	// doublings lets a retry outlast the download of a segment that took longer than the timeout.
 	doublings int
 }
 
+// moveMonitor keeps a moveRecord for each shard that has moved. The records decide which moves are canceled,
+// which nodes the planner avoids, and which moves the status reports as stalled. It is not safe for concurrent use.
+type moveMonitor struct {
+	timeout      time.Duration
+	records      map[topology.ShardID]*moveRecord
+	avoidedUntil map[topology.NodeID]time.Time
+}
+
 func newMoveMonitor(timeout time.Duration) *moveMonitor {
-	return &moveMonitor{timeout, map[topology.ShardID]*learnerProgress{}, map[topology.NodeID]time.Time{}, map[topology.ShardID]*changeProgress{}}
+	return &moveMonitor{timeout, map[topology.ShardID]*moveRecord{}, map[topology.NodeID]time.Time{}}
 }
 
+// computeProgressTimeout returns the time without progress after which the status reports a change as stalled.
+func (m *moveMonitor) computeProgressTimeout(clusterMap *clustermap.Map) time.Duration {
+	return clusterMap.ScaleInterval(min(m.timeout, maxProgressTimeout), 150*time.Millisecond)
+}
+
+func (m *moveMonitor) ensureRecord(shard topology.ShardID) *moveRecord {
+	if m.records[shard] == nil {
+		m.records[shard] = &moveRecord{}
+	}
+	return m.records[shard]
+}
+
+// observe updates the records from the leaders' reports.
 func (m *moveMonitor) observe(observed *observation.Snapshot, now time.Time) {
+	maps.DeleteFunc(m.avoidedUntil, func(_ topology.NodeID, until time.Time) bool { return !now.Before(until) })
 	for index := range observed.Map.Groups {
-		if group := &observed.Map.Groups[index]; group.Move.Add != 0 {
-			m.observeLearner(group, observed.FindLeader(group.Shard), now)
+		group := &observed.Map.Groups[index]
+		if group.Move != (clustermap.Move{}) || m.records[group.Shard] != nil {
+			m.observeGroup(observed, group, now)
 		}
 	}
 }
 
-func (m *moveMonitor) observeLearner(group *clustermap.Group, leader *observation.ReplicaReport, now time.Time) {
-	id := group.Move.Add
-	progress := m.learners[group.Shard]
-	if progress == nil || progress.id != id {
-		next := &learnerProgress{id: id, leastLag: ^uint64(0)}
-		if progress != nil && progress.isStalled {
-			next.doublings = min(progress.doublings+1, maxStallDoublings)
-		}
-		progress = next
-		m.learners[group.Shard] = next
+func (m *moveMonitor) observeGroup(observed *observation.Snapshot, group *clustermap.Group, now time.Time) {
+	record, leader := m.ensureRecord(group.Shard), observed.FindLeader(group.Shard)
+	hasGained := group.Move.Add != 0 && m.observeLearner(&record.learner, group.Move.Add, leader, now)
+	if leader == nil {
+		return
 	}
-	timeout := m.timeout << progress.doublings
-	if leader == nil || slices.Contains(leader.Voters, id) { // The move does not wait for its learner.
-		progress.deadline = now.Add(timeout)
-	} else if lag := uint64(leader.CommitIndex - min(leader.CommitIndex, leader.FindProgress(id).MatchIndex)); lag < progress.leastLag {
-		progress.leastLag = lag
-		progress.deadline = now.Add(timeout)
-	} else if !progress.isStalled && !now.Before(progress.deadline) {
-		progress.isStalled = true
+	// The planner repeats a failed attempt within the progress timeout, unless it avoids a stalled learner's node.
+	isAbandoned := !m.isLearnerAvoided(record) && now.Sub(record.attemptTime) > 2*m.computeProgressTimeout(observed.Map)
+	if isAbandoned || !clustermap.HaveSameElements(record.voters, leader.Voters) {
+		record.endChange()
+	} else if record.phase == phaseCatchingUp {
+		record.phase = phaseChanging
+	}
+	if group.Move != (clustermap.Move{}) {
+		m.recordAttempt(leader, now)
+	}
+	if group.Move.Add == 0 {
+		return
+	}
+	record.hasUsedLearner = true
+	if len(leader.Learners) > 0 {
+		record.phase = phaseCatchingUp
+	}
+	if hasGained {
+		record.progressTime, record.maxDownloadedBytes = now, 0
+	}
+	// A learner gains only at the end of a segment, so its download counts as progress too. A repeated download
+	// does not, nor do the further ones of a learner that is slower than the writes.
+	if learner := observed.FindReplica(group.Shard, group.Move.Add); learner != nil && learner.DownloadedBytes > record.maxDownloadedBytes {
+		record.progressTime, record.maxDownloadedBytes = now, learner.DownloadedBytes
+	}
+}
+
+// observeLearner reports whether replica id has gained on its leader, whose report may be nil.
+func (m *moveMonitor) observeLearner(
+	learner *learnerProgress, id topology.ReplicaID, leader *observation.ReplicaReport, now time.Time,
+) (hasGained bool) {
+	if learner.id != id {
+		doublings := 0
+		if learner.isStalled {
+			doublings = min(learner.doublings+1, maxStallDoublings)
+		}
+		*learner = learnerProgress{id: id, doublings: doublings}
+	}
+	timeout := m.timeout << learner.doublings
+	if leader == nil { // The move waits for an election, which is not the learner's fault.
+		learner.deadline = now.Add(timeout)
+		return false
+	}
+	lag := leader.CommitIndex - min(leader.CommitIndex, leader.FindProgress(id).MatchIndex)
+	hasGained = learner.isLagKnown && lag < learner.leastLag
+	switch {
+	case hasGained || !learner.isLagKnown:
+		learner.leastLag, learner.isLagKnown = lag, true
+		learner.deadline = now.Add(timeout)
+	case slices.Contains(leader.Voters, id): // The move no longer waits for its new replica.
+		learner.deadline = now.Add(timeout)
+	case !learner.isStalled && !now.Before(learner.deadline):
+		learner.isStalled = true
 		m.avoidedUntil[id.Node()] = now.Add(timeout)
 	}
+	return hasGained
 }
 
+// recordAttempt notes that the shard of leader has a move or a task.
+func (m *moveMonitor) recordAttempt(leader *observation.ReplicaReport, now time.Time) {
+	record := m.ensureRecord(leader.Shard)
+	if record.phase == phaseIdle {
+		*record = moveRecord{phase: phaseChanging, voters: leader.Voters, progressTime: now, learner: record.learner}
+	}
+	record.attemptTime = now
+}
+
+// recordResult stores the error of the shard's task. A task without one has settled the group, or has canceled a stalled move.
+func (m *moveMonitor) recordResult(shard topology.ShardID, err error) {
+	switch record := m.records[shard]; {
+	case record == nil:
+	case err != nil:
+		record.lastFailure = err.Error()
+	case !m.isLearnerAvoided(record):
+		record.endChange()
+	}
+}
+
+func (r *moveRecord) endChange() { *r = moveRecord{learner: r.learner} }
+
+// isLearnerAvoided reports whether the record's learner has stalled, and the planner still avoids its node.
+func (m *moveMonitor) isLearnerAvoided(record *moveRecord) bool {
+	return record.learner.isStalled && !m.avoidedUntil[record.learner.id.Node()].IsZero()
+}
+
+// isStalled reports whether the group's new replica has stopped gaining on its leader: it is
+// cut off from it, its disk fails, or it is slower than the writes.
 func (m *moveMonitor) isStalled(group *clustermap.Group) bool {
-	progress := m.learners[group.Shard]
-	return progress != nil && progress.id == group.Move.Add && progress.isStalled
+	record := m.records[group.Shard]
+	return record != nil && record.learner.id == group.Move.Add && record.learner.isStalled
 }
 
-// findAvoidedNodes returns the targets of the moves that have stalled within their timeout before now.
+// findAvoidedNodes returns the nodes on which a move has lately stalled or failed to start.
 func (m *moveMonitor) findAvoidedNodes(now time.Time) map[topology.NodeID]bool {
-	maps.DeleteFunc(m.avoidedUntil, func(_ topology.NodeID, until time.Time) bool { return !now.Before(until) })
 	avoided := map[topology.NodeID]bool{}
-	for id := range m.avoidedUntil {
-		avoided[id] = true
+	for id, until := range m.avoidedUntil {
+		if now.Before(until) {
+			avoided[id] = true
+		}
 	}
 	return avoided
 }
 
-// maxProgressTimeout bounds how long the status takes a membership change without progress for a normal one.
-const maxProgressTimeout = 5 * time.Minute
-
-// changeProgress follows the attempts to change one set of voters. Unlike learnerProgress, it spans
-// canceled moves, and includes the steps before and after the learner's catch-up.
-type changeProgress struct {
-	voters   []topology.ReplicaID
-	learner  topology.ReplicaID
-	leastLag topology.LogIndex
-	// maxDownloadedBytes is the most that one download has received since a learner last gained on its leader.
-	maxDownloadedBytes int64
-	// progressTime is when leastLag or maxDownloadedBytes last improved, and attemptTime when the shard last had a move or a worker.
-	progressTime, attemptTime time.Time
-	lastFailure               string
-}
-
-// recordResult stores the error of the shard's worker. A worker without one has settled the group.
-func (m *moveMonitor) recordResult(shard topology.ShardID, err error) {
-	if change := m.changes[shard]; change != nil && err != nil {
-		change.lastFailure = err.Error()
-	} else if m.findAvoidedLearner(shard) == 0 {
-		delete(m.changes, shard)
+// findStalledMoves counts each of busyShards, which have a task, as an attempt. It returns the cause
+// for each shard with a leader whose membership change makes no progress.
+func (m *moveMonitor) findStalledMoves(
+	observed *observation.Snapshot, busyShards map[topology.ShardID]*placement.Move, now time.Time,
+) map[topology.ShardID]string {
+	for shard := range busyShards {
+		if leader := observed.FindLeader(shard); leader != nil {
+			m.recordAttempt(leader, now)
+		}
 	}
-}
-
-// findAvoidedLearner returns the shard's latest learner if that has stalled and its node is still avoided, or zero.
-func (m *moveMonitor) findAvoidedLearner(shard topology.ShardID) topology.ReplicaID {
-	if progress := m.learners[shard]; progress != nil && progress.isStalled && !m.avoidedUntil[progress.id.Node()].IsZero() {
-		return progress.id
-	}
-	return 0
-}
-
-// findStalledMoves returns the cause for each shard whose membership change makes no progress. BusyShards holds the shards that have a worker.
-func (m *moveMonitor) findStalledMoves(observed *observation.Snapshot, busyShards map[topology.ShardID]*placement.Move, now time.Time) map[topology.ShardID]string {
-	clusterMap := observed.Map
-	timeout := clusterMap.ScaleInterval(min(m.timeout, maxProgressTimeout), 150*time.Millisecond)
 	causes := map[topology.ShardID]string{}
-	for index := range clusterMap.Groups {
-		group := &clusterMap.Groups[index]
-		leader := observed.FindLeader(group.Shard)
-		if leader == nil {
-			continue
-		}
-		change := m.changes[group.Shard]
-		avoidedLearner := m.findAvoidedLearner(group.Shard)
-		// The planner repeats a failed attempt within timeout, unless it avoids a stalled learner's node.
-		if change != nil && (!clustermap.HaveSameElements(change.voters, leader.Voters) || avoidedLearner == 0 && now.Sub(change.attemptTime) > 2*timeout) {
-			delete(m.changes, group.Shard)
-			change = nil
-		}
-		if _, isBusy := busyShards[group.Shard]; isBusy || group.Move != (clustermap.Move{}) {
-			change = cmp.Or(change, &changeProgress{voters: leader.Voters, progressTime: now})
-			change.observeAttempt(group.Move.Add, leader, now)
-			change.observeDownload(observed.FindReplica(group.Shard, group.Move.Add), now)
-			m.changes[group.Shard] = change
-		}
+	for shard, record := range m.records {
+		isOverdue := record.attemptTime.Sub(record.progressTime) >= m.computeProgressTimeout(observed.Map)
 		switch {
-		case change == nil:
-		case avoidedLearner != 0 && avoidedLearner == change.learner:
-			causes[group.Shard] = describeSlowLearner(clusterMap, avoidedLearner)
-		case change.attemptTime.Sub(change.progressTime) < timeout:
-		case group.Move.Add != 0 && len(leader.Learners) > 0:
-			causes[group.Shard] = describeSlowLearner(clusterMap, group.Move.Add)
-		default:
-			causes[group.Shard] = cmp.Or(change.lastFailure, "a voter is behind the leader, or does not take over from it")
+		case record.phase == phaseIdle || observed.FindLeader(shard) == nil:
+		case m.isLearnerAvoided(record) && record.hasUsedLearner || isOverdue && record.phase == phaseCatchingUp:
+			causes[shard] = fmt.Sprintf("the new replica on %s does not gain on its leader", observed.Map.NodeName(record.learner.id.Node()))
+		case isOverdue:
+			causes[shard] = cmp.Or(record.lastFailure, "a voter is behind the leader, or does not take over from it")
 		}
 	}
 	return causes
-}
-
-func (c *changeProgress) observeAttempt(learner topology.ReplicaID, leader *observation.ReplicaReport, now time.Time) {
-	c.attemptTime = now
-	if learner == 0 {
-		return
-	}
-	lag := leader.CommitIndex - min(leader.CommitIndex, leader.FindProgress(learner).MatchIndex)
-	if learner != c.learner {
-		c.learner = learner
-		c.leastLag = lag
-	} else if lag < c.leastLag {
-		c.leastLag = lag
-		c.maxDownloadedBytes = 0
-		c.progressTime = now
-	}
-}
-
-// observeDownload accepts a nil learner. A learner gains only at the end of a segment, so the download counts as progress.
-// One that is repeated does not, nor do the further ones of a learner that is slower than the writes.
-func (c *changeProgress) observeDownload(learner *observation.ReplicaReport, now time.Time) {
-	if learner != nil && learner.DownloadedBytes > c.maxDownloadedBytes {
-		c.maxDownloadedBytes = learner.DownloadedBytes
-		c.progressTime = now
-	}
-}
-
-func describeSlowLearner(clusterMap *clustermap.Map, learner topology.ReplicaID) string {
-	return fmt.Sprintf("the new replica on %s does not gain on its leader", clusterMap.NodeName(learner.Node()))
 }

@@ -38,7 +38,7 @@ type Precondition struct {
 	RequestID   string `json:"request_id"`
 }
 
-// string returns the input of ParsePrecondition, or "" for the zero value.
+// String returns the input of ParsePrecondition, or "" for the zero value.
 func (p Precondition) String() string {
 	if p == (Precondition{}) {
 		return ""
