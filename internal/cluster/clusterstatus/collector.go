@@ -141,8 +141,8 @@ func buildShardStatus(observed *observation.Snapshot, group *clustermap.Group, e
 		status.Term = leader.Term
 		status.CommitIndex = leader.CommitIndex
 		status.WidestTag = leader.WidestTag
-		status.IsNearSeriesLimit = leader.IsNearSeriesLimit
-		status.IsAtDiskReserve = leader.IsAtDiskReserve
+		status.IsNearSeriesLimit = leader.Has(observation.NearSeriesLimit)
+		status.IsAtDiskReserve = leader.Has(observation.AtDiskReserve)
 	}
 	if group.Move.Add != 0 {
 		status.MovingTo = m.NodeName(group.Move.Add.Node())
@@ -154,9 +154,9 @@ func buildShardStatus(observed *observation.Snapshot, group *clustermap.Group, e
 		replica := ReplicaStatus{Node: m.NodeName(id.Node()), State: classifyReplica(observed, group.Shard, id, leader)}
 		if report := observed.FindReplica(group.Shard, id); report != nil {
 			replica.AppliedIndex = new(report.AppliedIndex)
-			replica.IsMajorityLost = report.IsMajorityLost
-			replica.LacksDownloadSpace = report.LacksDownloadSpace
-			if report.IsRecovering {
+			replica.IsMajorityLost = report.Has(observation.MajorityLost)
+			replica.LacksDownloadSpace = report.Has(observation.NoDownloadSpace)
+			if report.Has(observation.Recovering) {
 				replica.VouchRefusal = report.FindVouchRefusal(false)
 			}
 			for _, awaited := range report.AwaitedPeers {
@@ -184,11 +184,11 @@ func classifyReplica(observed *observation.Snapshot, shard topology.ShardID, id 
 		return ReplicaMissing
 	case report == nil:
 		return ReplicaDown
-	case report.HasDiverged:
+	case report.Has(observation.Diverged):
 		return ReplicaDiverged
-	case report.IsRecovering:
+	case report.Has(observation.Recovering):
 		return ReplicaRecovering
-	case report.IsDamaged:
+	case report.Has(observation.Damaged):
 		return ReplicaDamaged
 	case report == leader:
 		return ReplicaLeader

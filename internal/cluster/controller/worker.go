@@ -151,7 +151,7 @@ func (w *groupWorker) dropOrphans(ctx context.Context, group *clustermap.Group, 
 
 // checkSoleVoter returns nil if the leader's process has lately read all of its files, and they are intact. It knows of no damage after a restart.
 func (w *groupWorker) checkSoleVoter(ctx context.Context, group *clustermap.Group, leader *observation.ReplicaReport) error {
-	if leader.IsDamaged {
+	if leader.Has(observation.Damaged) {
 		return errors.New("is damaged")
 	}
 	reply, err := w.runner.replicas.Call(ctx, leader.ID.Node(), group, replicaops.Repair, leader.ID)

@@ -44,35 +44,27 @@ type NodeReport struct {
 
 // ReplicaReport is the wire form of a replica's status.
 type ReplicaReport struct {
-	Shard              topology.ShardID     `json:"shard"`
-	ID                 topology.ReplicaID   `json:"id"`
-	IsLeader           bool                 `json:"is_leader,omitempty"`
-	IsRecovering       bool                 `json:"is_recovering,omitempty"`
-	IsDamaged          bool                 `json:"is_damaged,omitempty"`
-	IsMajorityLost     bool                 `json:"is_majority_lost,omitempty"`
-	IsPolling          bool                 `json:"is_polling,omitempty"`
-	HasLostData        bool                 `json:"has_lost_data,omitempty"`
-	HasDiverged        bool                 `json:"has_diverged,omitempty"`
-	VouchRefusal       string               `json:"vouch_refusal,omitempty"`
-	AwaitedPeers       []topology.ReplicaID `json:"awaited_peers,omitempty"`
-	Term               topology.Term        `json:"term"`
-	CommitIndex        topology.LogIndex    `json:"commit_index"`
-	AppliedIndex       topology.LogIndex    `json:"applied_index"`
-	LastIndex          topology.LogIndex    `json:"last_index"`
-	LastTerm           topology.Term        `json:"last_term"`
-	DiskBytes          int64                `json:"disk_bytes"`
-	DownloadedBytes    int64                `json:"downloaded_bytes,omitempty"`
-	LacksDownloadSpace bool                 `json:"lacks_download_space,omitempty"`
+	Shard           topology.ShardID     `json:"shard"`
+	ID              topology.ReplicaID   `json:"id"`
+	IsLeader        bool                 `json:"is_leader,omitempty"`
+	Conditions      Conditions           `json:"-"`
+	VouchRefusal    string               `json:"vouch_refusal,omitempty"`
+	AwaitedPeers    []topology.ReplicaID `json:"awaited_peers,omitempty"`
+	Term            topology.Term        `json:"term"`
+	CommitIndex     topology.LogIndex    `json:"commit_index"`
+	AppliedIndex    topology.LogIndex    `json:"applied_index"`
+	LastIndex       topology.LogIndex    `json:"last_index"`
+	LastTerm        topology.Term        `json:"last_term"`
+	DiskBytes       int64                `json:"disk_bytes"`
+	DownloadedBytes int64                `json:"downloaded_bytes,omitempty"`
 	// Voters is the latest membership of a leader, or of a replica that knows no leader.
 	Voters []topology.ReplicaID `json:"voters,omitempty"`
 	// Only a leader reports the remaining fields.
-	AppliedBytes      int64                `json:"applied_bytes,omitempty"`
-	SeriesCount       int64                `json:"series_count,omitempty"`
-	WidestTag         TagStatus            `json:"widest_tag,omitzero"`
-	IsNearSeriesLimit bool                 `json:"is_near_series_limit,omitempty"`
-	IsAtDiskReserve   bool                 `json:"is_at_disk_reserve,omitempty"`
-	Learners          []topology.ReplicaID `json:"learners,omitempty"`
-	Progress          []MemberProgress     `json:"progress,omitempty"`
+	AppliedBytes int64                `json:"applied_bytes,omitempty"`
+	SeriesCount  int64                `json:"series_count,omitempty"`
+	WidestTag    TagStatus            `json:"widest_tag,omitzero"`
+	Learners     []topology.ReplicaID `json:"learners,omitempty"`
+	Progress     []MemberProgress     `json:"progress,omitempty"`
 }
 
 // MemberProgress is a leader's view of one member.
@@ -97,11 +89,10 @@ func (r *ReplicaReport) FindProgress(id topology.ReplicaID) MemberProgress {
 // NewReplicaReport returns the wire form of a local replica's status.
 func NewReplicaReport(status replica.Status) ReplicaReport {
 	report := ReplicaReport{
-		Shard: status.Shard, ID: status.ID, IsLeader: status.IsLeader, IsRecovering: status.IsRecovering, IsDamaged: status.IsDamaged,
-		IsMajorityLost: status.IsMajorityLost, IsPolling: status.IsPolling, HasLostData: status.HasLostData, HasDiverged: status.HasDiverged,
+		Shard: status.Shard, ID: status.ID, IsLeader: status.IsLeader, Conditions: collectConditions(status),
 		AwaitedPeers: status.AwaitedPeers, Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		LastIndex: status.LastIndex, LastTerm: status.LastTerm, DiskBytes: status.Store.SegmentBytes + status.Store.RollupBytes,
-		DownloadedBytes: status.DownloadedBytes, LacksDownloadSpace: status.LacksDownloadSpace,
+		DownloadedBytes: status.DownloadedBytes,
 	}
 	if status.VouchRefusal != nil {
 		report.VouchRefusal = status.VouchRefusal.Error()
@@ -113,8 +104,6 @@ func NewReplicaReport(status replica.Status) ReplicaReport {
 		report.AppliedBytes = status.AppliedBytes
 		report.SeriesCount = int64(status.Store.SeriesCount)
 		report.WidestTag = TagStatus{Name: status.Store.WidestLabel.Label, ValueCount: status.Store.WidestLabel.ValueCount}
-		report.IsNearSeriesLimit = status.IsNearSeriesLimit
-		report.IsAtDiskReserve = status.IsAtDiskReserve
 		report.Learners = status.Membership.Learners
 		report.Progress = []MemberProgress{{ID: status.ID, MatchIndex: status.LastIndex}}
 		for _, follower := range status.Followers {
@@ -160,7 +149,7 @@ func (r *ReplicaReport) FindVouchRefusal(isByName bool) string {
 		return r.VouchRefusal
 	case r.LastIndex == 0:
 		return consensus.ErrDiskEmpty.Error()
-	case r.HasLostData && !isByName:
+	case r.Has(LostData) && !isByName:
 		return reasonSuperseded
 	}
 	return ""

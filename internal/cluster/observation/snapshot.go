@@ -76,7 +76,7 @@ func (s *Snapshot) IsMissing(shard topology.ShardID, id topology.ReplicaID) bool
 // IsHealthy reports whether the replica answered and can vote.
 func (s *Snapshot) IsHealthy(shard topology.ShardID, id topology.ReplicaID) bool {
 	report := s.FindReplica(shard, id)
-	return report != nil && !report.IsRecovering && !report.HasDiverged
+	return report != nil && !report.Has(Recovering|Diverged)
 }
 
 func (s *Snapshot) CountHealthy(group *clustermap.Group) int {

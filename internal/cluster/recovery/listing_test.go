@@ -51,9 +51,9 @@ func TestConfirmationAbandonsOnlyWhatItsPlanShows(t *testing.T) {
 
 // An unreachable node may have served a listing that keeps its own log.
 func TestConfirmationWithoutAPlanAbandonsNoDataThatMayExist(t *testing.T) {
-	intact := observation.ReplicaReport{LastIndex: 7, LastTerm: 2, IsRecovering: true, IsMajorityLost: true}
-	damaged := observation.ReplicaReport{LastIndex: 9, LastTerm: 2, IsMajorityLost: true, IsDamaged: true}
-	emptied := observation.ReplicaReport{IsRecovering: true, HasLostData: true}
+	intact := observation.ReplicaReport{LastIndex: 7, LastTerm: 2, Conditions: observation.Recovering | observation.MajorityLost}
+	damaged := observation.ReplicaReport{LastIndex: 9, LastTerm: 2, Conditions: observation.MajorityLost | observation.Damaged}
+	emptied := observation.ReplicaReport{Conditions: observation.Recovering | observation.LostData}
 	for name, test := range map[string]struct {
 		replicas   []observation.ReplicaReport
 		isAccepted bool

@@ -99,7 +99,7 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 		case kept != nil:
 			recovery.survivor = kept.ID
 			recovery.LastIndex = kept.LastIndex
-			recovery.IsDamaged = kept.IsDamaged
+			recovery.IsDamaged = kept.Has(observation.Damaged)
 			recovery.newestLogEnd = newest.LogEnd()
 		case missingIndex >= 0:
 			recovery.survivor = group.Members()[missingIndex]
@@ -125,7 +125,7 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 			recovery.LostNodes = listBlockingNodes(observed, group, kept)
 		}
 		isMajorityLost := recovery.isAbsent || isEmptied(observed, group, newest) || slices.ContainsFunc(observed.Replicas[group.Shard], func(report *observation.ReplicaReport) bool {
-			return report.IsMajorityLost && slices.Contains(group.Members(), report.ID)
+			return report.Has(observation.MajorityLost) && slices.Contains(group.Members(), report.ID)
 		})
 		isMajorityLost = isMajorityLost || needsRolledBackVoter(observed, group, newest)
 		isRolledBack := isRolledBack(observed, group, newest)
@@ -161,7 +161,7 @@ func preferFormerReplica(observed *observation.Snapshot, recovery *ForcedRecover
 	}
 	for _, id := range observed.FindOrphans(group) {
 		report := observed.FindReplica(group.Shard, id)
-		isIntactCopy := recovery.IsDamaged && !report.IsDamaged && report.LogEnd() == recovery.newestLogEnd
+		isIntactCopy := recovery.IsDamaged && !report.Has(observation.Damaged) && report.LogEnd() == recovery.newestLogEnd
 		if report.LastIndex > 0 && (isIntactCopy || recovery.newestLogEnd.IsOlderThan(report.LogEnd())) {
 			candidates = append(candidates, report)
 		}
@@ -192,7 +192,7 @@ func preferFormerReplica(observed *observation.Snapshot, recovery *ForcedRecover
 	recovery.Node = name
 	recovery.survivor = best.ID
 	recovery.LastIndex = best.LastIndex
-	recovery.IsDamaged = best.IsDamaged
+	recovery.IsDamaged = best.Has(observation.Damaged)
 	recovery.isAbsent = false
 	recovery.emptyOrphan = 0
 }
@@ -200,7 +200,7 @@ func preferFormerReplica(observed *observation.Snapshot, recovery *ForcedRecover
 // rankReplica returns 0 for a damaged replica, 1 for an intact one that cannot write, and 2 for a working one.
 func rankReplica(observed *observation.Snapshot, report *observation.ReplicaReport) int {
 	switch {
-	case report.IsDamaged:
+	case report.Has(observation.Damaged):
 		return 0
 	case observed.HasDiskFailure(report.ID.Node()):
 		return 1
@@ -220,7 +220,7 @@ func recordDiscardedLog(observed *observation.Snapshot, recovery *ForcedRecovery
 
 // isMemberLost reports whether a member, whose report may be nil, is absent or has lost data. newest is the member with the newest log.
 func isMemberLost(report, newest *observation.ReplicaReport) bool {
-	return report == nil || report.HasLostData || report.IsRecovering && report.LastIndex == 0 && newest.LastIndex > 0
+	return report == nil || report.Has(observation.LostData) || report.Has(observation.Recovering) && report.LastIndex == 0 && newest.LastIndex > 0
 }
 
 // awaitsOnlyMetadataGroup reports whether a data shard will elect a leader once the metadata group has one:
@@ -233,7 +233,7 @@ func awaitsOnlyMetadataGroup(observed *observation.Snapshot, group *clustermap.G
 	lostCount := 0
 	for _, id := range group.Members() {
 		report := observed.FindReplica(group.Shard, id)
-		if observed.Reports[id.Node()] == nil || observed.HasDiskFailure(id.Node()) || report != nil && (report.IsMajorityLost || report.HasDiverged) {
+		if observed.Reports[id.Node()] == nil || observed.HasDiskFailure(id.Node()) || report != nil && report.Has(observation.MajorityLost|observation.Diverged) {
 			return false
 		}
 		if isMemberLost(report, newest) {
@@ -245,7 +245,7 @@ func awaitsOnlyMetadataGroup(observed *observation.Snapshot, group *clustermap.G
 
 // listBlockingNodes returns the unreachable nodes whose maps a replica of the metadata group awaits in collectMaps, if no vouch can end that wait.
 func listBlockingNodes(observed *observation.Snapshot, group *clustermap.Group, report *observation.ReplicaReport) (names []string) {
-	if group.Shard != topology.MetadataShard || report == nil || !report.IsPolling || report.VouchRefusal == "" {
+	if group.Shard != topology.MetadataShard || report == nil || !report.Has(observation.Polling) || report.VouchRefusal == "" {
 		return nil
 	}
 	for _, node := range observed.Map.Nodes {
@@ -283,7 +283,7 @@ func needsRolledBackVoter(observed *observation.Snapshot, group *clustermap.Grou
 func isEmptied(observed *observation.Snapshot, group *clustermap.Group, newest *observation.ReplicaReport) bool {
 	return newest != nil && newest.LastIndex == 0 && !slices.ContainsFunc(group.Replicas, func(id topology.ReplicaID) bool {
 		report := observed.FindReplica(group.Shard, id)
-		return report == nil || !report.HasLostData
+		return report == nil || !report.Has(observation.LostData)
 	})
 }
 
@@ -295,7 +295,7 @@ func findNewestReplica(observed *observation.Snapshot, group *clustermap.Group, 
 			continue
 		}
 		if newest == nil || newest.LogEnd().IsOlderThan(report.LogEnd()) ||
-			newest.LogEnd() == report.LogEnd() && report.LastIndex > 0 && newest.HasLostData && !report.HasLostData {
+			newest.LogEnd() == report.LogEnd() && report.LastIndex > 0 && newest.Has(observation.LostData) && !report.Has(observation.LostData) {
 			newest = report
 		}
 	}
@@ -306,14 +306,14 @@ func findNewestReplica(observed *observation.Snapshot, group *clustermap.Group, 
 // A sole replica that is damaged can be neither repaired nor copied.
 func chooseSurvivor(observed *observation.Snapshot, group *clustermap.Group, newest *observation.ReplicaReport) *observation.ReplicaReport {
 	isWorking := func(report *observation.ReplicaReport) bool {
-		return !report.IsDamaged && !observed.HasDiskFailure(report.ID.Node())
+		return !report.Has(observation.Damaged) && !observed.HasDiskFailure(report.ID.Node())
 	}
 	if newest == nil || isWorking(newest) {
 		return newest
 	}
 	isIntact := func(report *observation.ReplicaReport) bool {
-		isComplete := report.LastIndex > 0 && !report.HasLostData && report.ID != group.Move.Add
-		return !report.IsDamaged && (isComplete || report.LogEnd() == newest.LogEnd())
+		isComplete := report.LastIndex > 0 && !report.Has(observation.LostData) && report.ID != group.Move.Add
+		return !report.Has(observation.Damaged) && (isComplete || report.LogEnd() == newest.LogEnd())
 	}
 	working := findNewestReplica(observed, group, func(report *observation.ReplicaReport) bool { return isIntact(report) && isWorking(report) })
 	// Space can be freed, but damage stays.

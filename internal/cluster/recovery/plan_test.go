@@ -17,11 +17,11 @@ import (
 )
 
 func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
-	damaged := observation.ReplicaReport{LastTerm: 1, LastIndex: 9, IsDamaged: true}
-	emptied := observation.ReplicaReport{IsRecovering: true, HasLostData: true, IsMajorityLost: true}
-	failedDisk := placementtest.ObserveFounders(observation.ReplicaReport{LastTerm: 2, LastIndex: 10}, observation.ReplicaReport{LastTerm: 1, LastIndex: 9, IsRecovering: true})
+	damaged := observation.ReplicaReport{LastTerm: 1, LastIndex: 9, Conditions: observation.Damaged}
+	emptied := observation.ReplicaReport{Conditions: observation.Recovering | observation.LostData | observation.MajorityLost}
+	failedDisk := placementtest.ObserveFounders(observation.ReplicaReport{LastTerm: 2, LastIndex: 10}, observation.ReplicaReport{LastTerm: 1, LastIndex: 9, Conditions: observation.Recovering})
 	failedDisk.Reports[1].DiskFailure = "input/output error"
-	fullDisks := placementtest.ObserveFounders(damaged, observation.ReplicaReport{LastTerm: 1, LastIndex: 9, IsRecovering: true})
+	fullDisks := placementtest.ObserveFounders(damaged, observation.ReplicaReport{LastTerm: 1, LastIndex: 9, Conditions: observation.Recovering})
 	for _, report := range fullDisks.Reports {
 		report.DiskFailure = "0 bytes are free"
 	}
@@ -30,15 +30,15 @@ func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
 		expected string
 	}{
 		"equal logs": {
-			placementtest.ObserveFounders(damaged, observation.ReplicaReport{LastTerm: 1, LastIndex: 9, IsRecovering: true}),
+			placementtest.ObserveFounders(damaged, observation.ReplicaReport{LastTerm: 1, LastIndex: 9, Conditions: observation.Recovering}),
 			"keeps n2, damaged false, loses [n3], rebuilds [n1], discards 0",
 		},
 		"older intact log": {
-			placementtest.ObserveFounders(damaged, observation.ReplicaReport{LastTerm: 1, LastIndex: 7, IsRecovering: true}),
+			placementtest.ObserveFounders(damaged, observation.ReplicaReport{LastTerm: 1, LastIndex: 7, Conditions: observation.Recovering}),
 			"keeps n2, damaged false, loses [n3], rebuilds [n1], discards 9",
 		},
 		"intact replica is an old copy": {
-			placementtest.ObserveFounders(damaged, observation.ReplicaReport{LastTerm: 1, LastIndex: 2, IsRecovering: true, HasLostData: true}),
+			placementtest.ObserveFounders(damaged, observation.ReplicaReport{LastTerm: 1, LastIndex: 2, Conditions: observation.Recovering | observation.LostData}),
 			"keeps n1, damaged true, loses [n2 n3], rebuilds [], discards 0",
 		},
 		"failed disk": {failedDisk, "keeps n2, damaged false, loses [n3], rebuilds [n1], discards 10"},
@@ -59,8 +59,8 @@ func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
 }
 
 func TestShardThatAwaitsOnlyTheMetadataGroupGetsNoForcedRecovery(t *testing.T) {
-	emptied := observation.ReplicaReport{IsRecovering: true, IsPolling: true, HasLostData: true}
-	rebooted := observation.ReplicaReport{LastTerm: 1, LastIndex: 9, IsRecovering: true, IsPolling: true}
+	emptied := observation.ReplicaReport{Conditions: observation.Recovering | observation.Polling | observation.LostData}
+	rebooted := observation.ReplicaReport{LastTerm: 1, LastIndex: 9, Conditions: observation.Recovering | observation.Polling}
 	failedDisk := placementtest.ObserveFounders(emptied, rebooted, rebooted)
 	failedDisk.Reports[3].DiskFailure = "input/output error"
 	withController := placementtest.ObserveFounders(emptied, rebooted, rebooted)
@@ -84,7 +84,7 @@ func TestShardThatAwaitsOnlyTheMetadataGroupGetsNoForcedRecovery(t *testing.T) {
 
 // An attempt has created a replica for a shard that had none, and was canceled.
 func TestForcedRecoveryReplacesTheEmptyReplicaOfAnEarlierAttempt(t *testing.T) {
-	orphan := observation.ReplicaReport{ID: topology.NewReplicaID(2, 7), IsRecovering: true, HasLostData: true}
+	orphan := observation.ReplicaReport{ID: topology.NewReplicaID(2, 7), Conditions: observation.Recovering | observation.LostData}
 	observed := observation.NewSnapshot(placementtest.NewMap(3, 1, 1, 1), map[topology.NodeID]*observation.NodeReport{2: {Replicas: []observation.ReplicaReport{orphan}}})
 	if plan := planForcedRecovery(observed)[0]; plan.Node != "n2" || plan.emptyOrphan != orphan.ID || len(plan.RebuiltNodes) > 0 {
 		t.Errorf("plan = %+v, expected it to replace replica %v on n2", plan, orphan.ID)
@@ -124,7 +124,7 @@ func TestNewEpochExceedsEveryKnownOne(t *testing.T) {
 func TestForcedRecoveryCoversAMetadataVoterOnAnotherHost(t *testing.T) {
 	for refusal, expected := range map[string]string{consensus.ErrOtherMachine.Error(): "keeps n1, loses [n2 n3]", "": ""} {
 		survivor := observation.ReplicaReport{
-			Shard: topology.MetadataShard, ID: topology.NewReplicaID(1, 0), LastIndex: 9, IsRecovering: true, IsPolling: true, VouchRefusal: refusal,
+			Shard: topology.MetadataShard, ID: topology.NewReplicaID(1, 0), LastIndex: 9, Conditions: observation.Recovering | observation.Polling, VouchRefusal: refusal,
 		}
 		clusterMap := placementtest.NewMap(3, 1, 1, 1)
 		clusterMap.Group(topology.MetadataShard).Replicas = []topology.ReplicaID{survivor.ID}
@@ -148,7 +148,7 @@ func TestEmptiedSoleVoterBesideAnEmptyLearnerIsListed(t *testing.T) {
 		current.Group(0).Replicas = []topology.ReplicaID{voter}
 		current.Group(0).Move.Add = learner
 		plan := planForcedRecovery(observation.NewSnapshot(current, map[topology.NodeID]*observation.NodeReport{
-			1: {Replicas: []observation.ReplicaReport{{ID: voter, IsRecovering: true, IsPolling: true, HasLostData: hasLostData}}},
+			1: {Replicas: []observation.ReplicaReport{{ID: voter, Conditions: observation.Recovering | observation.Polling | observation.LostData.If(hasLostData)}}},
 			2: {Replicas: []observation.ReplicaReport{{ID: learner}}},
 			3: {Replicas: []observation.ReplicaReport{{Shard: topology.MetadataShard, ID: 3, IsLeader: true}}},
 		}))
@@ -161,7 +161,7 @@ func TestEmptiedSoleVoterBesideAnEmptyLearnerIsListed(t *testing.T) {
 // The survivor of a first recovery has lost its disk before n3's replica was deleted.
 func TestFormerReplicaWithDataSurvivesAnEmptiedSoleVoter(t *testing.T) {
 	learner := topology.NewReplicaID(2, 7)
-	emptied := observation.ReplicaReport{ID: 1, IsRecovering: true, HasLostData: true, IsMajorityLost: true}
+	emptied := observation.ReplicaReport{ID: 1, Conditions: observation.Recovering | observation.LostData | observation.MajorityLost}
 	for name, test := range map[string]struct {
 		voterReplicas []observation.ReplicaReport
 		learnerLogEnd consensus.Position
@@ -178,7 +178,7 @@ func TestFormerReplicaWithDataSurvivesAnEmptiedSoleVoter(t *testing.T) {
 		plan := planForcedRecovery(observation.NewSnapshot(current, map[topology.NodeID]*observation.NodeReport{
 			1: {Replicas: test.voterReplicas},
 			2: {Replicas: []observation.ReplicaReport{{ID: learner, LastIndex: test.learnerLogEnd.Index, LastTerm: test.learnerLogEnd.Term}}},
-			3: {Replicas: []observation.ReplicaReport{{ID: 3, LastIndex: 9, LastTerm: 2, IsRecovering: true}, {Shard: topology.MetadataShard, ID: 3, IsLeader: true}}},
+			3: {Replicas: []observation.ReplicaReport{{ID: 3, LastIndex: 9, LastTerm: 2, Conditions: observation.Recovering}, {Shard: topology.MetadataShard, ID: 3, IsLeader: true}}},
 		}))[0]
 		if actual := fmt.Sprintf("keeps %s through %d, rebuilds %v", plan.Node, plan.LastIndex, plan.RebuiltNodes); actual != test.expected {
 			t.Errorf("%s: the plan %s, expected that it %s", name, actual, test.expected)
@@ -198,8 +198,8 @@ func TestSoleVoterWithALogOfAnEarlierEpochIsListed(t *testing.T) {
 		current.Group(0).Epoch = 1
 		var survivors []string
 		for _, recovery := range planForcedRecovery(observation.NewSnapshot(current, map[topology.NodeID]*observation.NodeReport{
-			1: {Replicas: []observation.ReplicaReport{{ID: 1, LastIndex: logEnd.Index, LastTerm: logEnd.Term, IsRecovering: true, IsPolling: true}}},
-			3: {Replicas: []observation.ReplicaReport{{ID: 3, LastIndex: 9, LastTerm: 2, IsRecovering: true}, {Shard: topology.MetadataShard, ID: 3, IsLeader: true}}},
+			1: {Replicas: []observation.ReplicaReport{{ID: 1, LastIndex: logEnd.Index, LastTerm: logEnd.Term, Conditions: observation.Recovering | observation.Polling}}},
+			3: {Replicas: []observation.ReplicaReport{{ID: 3, LastIndex: 9, LastTerm: 2, Conditions: observation.Recovering}, {Shard: topology.MetadataShard, ID: 3, IsLeader: true}}},
 		})) {
 			survivors = append(survivors, recovery.Node)
 		}
@@ -234,7 +234,7 @@ func TestDamagedFormerReplicaDisplacesNoIntactOne(t *testing.T) {
 			node := topology.NodeID(index + 1)
 			id := topology.NewReplicaID(node, 0)
 			reports[node] = &observation.NodeReport{Replicas: []observation.ReplicaReport{
-				{ID: id, LastIndex: lastIndex, LastTerm: 2, IsRecovering: true, IsDamaged: slices.Contains(test.damaged, node)},
+				{ID: id, LastIndex: lastIndex, LastTerm: 2, Conditions: observation.Recovering | observation.Damaged.If(slices.Contains(test.damaged, node))},
 				{Shard: topology.MetadataShard, ID: id, IsLeader: node == 2},
 			}}
 			if slices.Contains(test.failedDisk, node) {
@@ -276,7 +276,7 @@ func TestOldDiskBesideASecondVoterIsListed(t *testing.T) {
 			group.Move.Add = members[test.mapVoterCount]
 		}
 		reports := map[topology.NodeID]*observation.NodeReport{1: {Replicas: []observation.ReplicaReport{
-			{ID: 1, LastIndex: 4, LastTerm: 2, IsRecovering: true, IsPolling: true}, {Shard: topology.MetadataShard, ID: 1, IsLeader: true},
+			{ID: 1, LastIndex: 4, LastTerm: 2, Conditions: observation.Recovering | observation.Polling}, {Shard: topology.MetadataShard, ID: 1, IsLeader: true},
 		}}}
 		for _, id := range members[1:test.memberCount] {
 			reports[id.Node()] = &observation.NodeReport{Replicas: []observation.ReplicaReport{{ID: id, LastIndex: 12, LastTerm: consensus.NewEpochTerm(1, 1), Voters: members[:test.logVoterCount]}}}
@@ -294,7 +294,7 @@ func TestOldDiskBesideASecondVoterIsListed(t *testing.T) {
 // n1 has lost a WAL tail without entries of this shard, and n3 is down.
 func TestEqualLogWithoutKnownLossSurvives(t *testing.T) {
 	result := buildRecoveryResult(placementtest.ObserveFounders(
-		observation.ReplicaReport{LastIndex: 9, LastTerm: 2, IsRecovering: true, HasLostData: true}, observation.ReplicaReport{LastIndex: 9, LastTerm: 2},
+		observation.ReplicaReport{LastIndex: 9, LastTerm: 2, Conditions: observation.Recovering | observation.LostData}, observation.ReplicaReport{LastIndex: 9, LastTerm: 2},
 	))
 	if result.Shards[0].Node != "n2" || !slices.Equal(result.ReachableLostNodes, []string{"n1"}) {
 		t.Errorf("the result is %+v, expected the survivor n2 and the reachable lost node n1", result)
@@ -356,10 +356,10 @@ func TestForcedRecoveryKeepsTheNewestLog(t *testing.T) {
 		expectedNode string
 		expectedLost []string
 	}{
-		"term before index": {[]observation.ReplicaReport{{LastTerm: 1, LastIndex: 9, IsRecovering: true}, {LastTerm: 2, LastIndex: 5}}, "n2", []string{"n3"}},
-		"two empty disks":   {[]observation.ReplicaReport{{IsRecovering: true}, {LastTerm: 1, LastIndex: 5}, {IsRecovering: true}}, "n2", []string{"n1", "n3"}},
+		"term before index": {[]observation.ReplicaReport{{LastTerm: 1, LastIndex: 9, Conditions: observation.Recovering}, {LastTerm: 2, LastIndex: 5}}, "n2", []string{"n3"}},
+		"two empty disks":   {[]observation.ReplicaReport{{Conditions: observation.Recovering}, {LastTerm: 1, LastIndex: 5}, {Conditions: observation.Recovering}}, "n2", []string{"n1", "n3"}},
 		"election":          {[]observation.ReplicaReport{{LastTerm: 1, LastIndex: 5}, {LastTerm: 1, LastIndex: 5}}, "", nil},
-		"new cluster":       {[]observation.ReplicaReport{{IsRecovering: true}, {IsRecovering: true}, {IsRecovering: true}}, "", nil},
+		"new cluster":       {[]observation.ReplicaReport{{Conditions: observation.Recovering}, {Conditions: observation.Recovering}, {Conditions: observation.Recovering}}, "", nil},
 	} {
 		reports := map[topology.NodeID]*observation.NodeReport{}
 		for index, report := range test.replicas {
@@ -387,7 +387,7 @@ func TestAbandonedMoveAndOneLostDiskAreNoLostMajority(t *testing.T) {
 		for id := topology.NodeID(1); id <= 3; id++ {
 			report := observation.ReplicaReport{ID: topology.NewReplicaID(id, 0), LastTerm: 1, LastIndex: 5, Voters: voters}
 			if id == 3 {
-				report = observation.ReplicaReport{ID: report.ID, IsRecovering: true}
+				report = observation.ReplicaReport{ID: report.ID, Conditions: observation.Recovering}
 			}
 			reports[id] = &observation.NodeReport{Replicas: []observation.ReplicaReport{report}}
 		}

@@ -44,7 +44,7 @@ type VouchAllResult struct {
 func planVouch(name string, report *observation.NodeReport, isByName bool, processIDs []string) VouchResult {
 	result := VouchResult{Node: name, ProcessID: report.ProcessID, Shards: []string{}}
 	for _, replica := range report.Replicas {
-		if !replica.IsRecovering || !isByName && !replica.IsPolling {
+		if !replica.Has(observation.Recovering) || !isByName && !replica.Has(observation.Polling) {
 			continue
 		}
 		shard := clustermap.FormatShard(replica.Shard)
