@@ -1,5 +1,6 @@
 // Package controller is the only writer of the cluster map. It runs on the leader of the metadata group, observes all nodes,
-// and carries out the moves that package placement plans. Reads, writes and elections never wait for it.
+// and does the I/O for the decisions of package rules, where every new rule belongs.
+// Reads, writes and elections never wait for it.
 package controller
 
 import (
@@ -11,11 +12,11 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/controller/rules"
 	"github.com/juniper-grid/sensorlog/internal/cluster/localnode"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapupdate"
 	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
-	"github.com/juniper-grid/sensorlog/internal/cluster/placement"
 	"github.com/juniper-grid/sensorlog/internal/cluster/replicaops"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -82,8 +83,7 @@ func (r *Runner) Run(ctx context.Context) {
 		c := &controller{
 			runner: r, term: term, logger: r.local.Logger.With("controller_term", term),
 			reconcileDue: make(chan struct{}, 1), pushDue: make(chan struct{}, 1),
-			busyShards: map[topology.ShardID]*placement.Move{}, downSince: map[topology.NodeID]time.Time{},
-			moves: newMoveMonitor(max(2*r.healDelay, minStallTimeout)),
+			state: rules.NewState(r.healDelay),
 		}
 		c.writer = mapWriter{loadMap: r.cache.Map, commitMap: c.commitMap}
 		err := c.run(termCtx)

@@ -2,7 +2,7 @@
 //
 //   - clustermap defines the map, and mapsync keeps every node's copy current.
 //   - membership creates or joins a cluster.
-//   - mapupdate requests changes of the map, and controller commits them.
+//   - mapupdate requests changes of the map, and controller commits them. controller/rules holds its decisions.
 //   - observation collects the nodes' reports, placement plans moves from them, and replicaops acts on replicas.
 //   - clusterstatus and recovery serve the operator.
 //   - rpc and localnode are shared by all.

@@ -43,7 +43,7 @@ type Plan struct {
 
 // Constraints holds what the controller knows beyond one observation.
 type Constraints struct {
-	// BusyShards holds the shards that have a worker, each with the move that the worker was started for, if any.
+	// BusyShards holds the shards that have a task, each with the move that the task was started for, if any.
 	BusyShards map[topology.ShardID]*Move
 	// AvoidedNodes had a move stall recently. They receive only repairs that no other node can take.
 	AvoidedNodes map[topology.NodeID]bool

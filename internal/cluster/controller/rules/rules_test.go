@@ -1,23 +1,17 @@
-package controller
+package rules
 
 import (
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
-	"github.com/juniper-grid/sensorlog/internal/cluster/localnode"
-	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
 	"github.com/juniper-grid/sensorlog/internal/cluster/placement"
 	"github.com/juniper-grid/sensorlog/internal/cluster/placement/placementtest"
-	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
+	"github.com/juniper-grid/sensorlog/internal/cluster/replicaops"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
-	"github.com/juniper-grid/sensorlog/internal/replication/transport"
-	"github.com/juniper-grid/sensorlog/internal/replication/transport/transporttest"
-	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
 func TestFailedDiskIsHealedAroundAndReceivesNoReplica(t *testing.T) {
@@ -27,12 +21,14 @@ func TestFailedDiskIsHealedAroundAndReceivesNoReplica(t *testing.T) {
 	}
 	observed := model.BuildObservation()
 	observed.Reports[3].DiskFailure = "input/output error"
-	c := &controller{runner: &Runner{healDelay: time.Minute}}
+	nodes := nodeHealth{healDelay: time.Minute}
 	now := time.Now()
-	if failed := c.trackFailedNodes(observed, now); len(failed) > 0 {
+	nodes.observe(observed, now)
+	if failed := nodes.failed; len(failed) > 0 {
 		t.Fatalf("nodes %v have failed before the heal delay", failed)
 	}
-	constraints := placement.Constraints{FailedNodes: c.trackFailedNodes(observed, now.Add(time.Minute))}
+	nodes.observe(observed, now.Add(time.Minute))
+	constraints := placement.Constraints{FailedNodes: nodes.failed}
 	first := placementtest.FindMove(placement.ComputePlan(observed, constraints), 0)
 	if first.Remove.Node() != 3 || first.Target == 0 {
 		t.Fatalf("move = %+v, expected one away from node 3", first)
@@ -50,12 +46,12 @@ func TestRemovalThatKeepsAFailedVoterIsSuperseded(t *testing.T) {
 	model.ClusterMap.Node(3).State = clustermap.NodeLeaving
 	group := model.ClusterMap.Group(0)
 	group.Move = clustermap.Move{Add: topology.NewReplicaID(4, 7), Remove: group.ReplicaOn(1)}
-	worker := &groupWorker{controller: &controller{runner: &Runner{cache: newTestCache(t, model.ClusterMap)}}}
+	step := taskStep{Task: &Task{group: group}, state: NewState(0), current: model.ClusterMap}
 	observed := model.BuildObservation()
 	for _, failure := range []string{"", "input/output error"} {
 		observed.Reports[3].DiskFailure = failure
-		worker.trackFailedNodes(observed, time.Now())
-		if actual := worker.isRemovalSuperseded(group); actual != (failure != "") {
+		step.state.nodes.observe(observed, time.Now())
+		if actual := step.isRemovalSuperseded(); actual != (failure != "") {
 			t.Errorf("with disk failure %q, the removal is superseded: %t", failure, actual)
 		}
 	}
@@ -72,10 +68,10 @@ func TestTwoLostVotersOfFiveAreReplacedBeforeTheGroupShrinks(t *testing.T) {
 	if move := placementtest.FindMove(model.ComputePlan(), topology.MetadataShard); move.Target == 0 || !slices.Contains(lost, move.Remove) {
 		t.Errorf("move = %+v, expected one that replaces a lost voter", move)
 	}
-	worker := &groupWorker{controller: &controller{runner: &Runner{cache: newTestCache(t, model.ClusterMap)}}}
-	worker.trackDownNodes(model.BuildObservation())
+	step := taskStep{Task: &Task{group: group}, state: NewState(0), current: model.ClusterMap}
+	step.state.nodes.observe(model.BuildObservation(), time.Now())
 	group.Move = clustermap.Move{Remove: lost[0]}
-	if !worker.isRemovalSuperseded(group) {
+	if !step.isRemovalSuperseded() {
 		t.Error("a removal that needs the other lost voter is not superseded")
 	}
 	group.Move = clustermap.Move{}
@@ -85,35 +81,24 @@ func TestTwoLostVotersOfFiveAreReplacedBeforeTheGroupShrinks(t *testing.T) {
 	}
 }
 
-// The move's target is down, so a worker that still pursued the move would leave the survivor alone for up to a minute.
+// The move's target is down, so a task that still pursued the move would leave the survivor alone for up to a minute.
 func TestForcedRecoveryCancelsTheMove(t *testing.T) {
 	current := placementtest.NewMap(3, 1, 1, 1).Clone()
 	current.AddNode(clustermap.Node{Name: "n4"})
 	group := current.Group(0)
 	group.Move = clustermap.Move{Add: topology.NewReplicaID(4, 7), Remove: group.Replicas[0]}
 	leader := &observation.ReplicaReport{ID: group.Replicas[1], Voters: group.Replicas[1:2], Term: consensus.NewEpochTerm(9, 0)}
-	worker := &groupWorker{controller: &controller{runner: &Runner{cache: newTestCache(t, current)}, logger: slog.New(slog.DiscardHandler)}}
-	worker.moves = newMoveMonitor(time.Minute)
-	worker.downSince = map[topology.NodeID]time.Time{4: time.Now()}
-	worker.writer = mapWriter{loadMap: worker.runner.cache.Map, commitMap: func(next *clustermap.Map) error { worker.runner.cache.Install(next); return nil }}
-	_, err := worker.applyNextChange(t.Context(), group, leader)
-	if actual := worker.runner.cache.Map().Group(0); err != nil || actual.Move != (clustermap.Move{}) || !observation.IsRecordOf(actual, leader) {
+	state, task, now := NewState(time.Minute), &Task{}, time.Now()
+	state.nodes.downSince = map[topology.NodeID]time.Time{4: now}
+	state.StepTask(task, Result{}, current, now)
+	action := state.StepTask(task, Result{Reply: replicaops.Reply{Report: leader}}, current, now)
+	if action.Kind != UpdateGroup {
+		t.Fatalf("action = %+v, expected an update of the group", action)
+	}
+	err := action.ChangeMap(current)
+	if actual := current.Group(0); err != nil || actual.Move != (clustermap.Move{}) || !observation.IsRecordOf(actual, leader) {
 		t.Errorf("group = %+v, error %v; expected the survivor alone in epoch 9", actual, err)
 	}
-}
-
-// newTestCache returns the cache of node 1, which holds current itself and not a copy.
-func newTestCache(t *testing.T, current *clustermap.Map) *mapsync.Cache {
-	peers, err := transport.Listen(transport.Config{Address: transporttest.ChooseAddress(), Logger: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { peers.Close() })
-	cache := mapsync.NewCache(&localnode.Process{FS: memfs.New(), Directory: "/", Transport: peers, Endpoint: rpc.NewEndpoint(peers)})
-	if err := cache.Adopt(1, current); err != nil {
-		t.Fatal(err)
-	}
-	return cache
 }
 
 func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
@@ -140,11 +125,12 @@ func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
 func TestFullNodeIsEmptiedOnlyAfterDelay(t *testing.T) {
 	model := placementtest.NewModel(t, placementtest.NewMap(4, 1, 1, 12))
 	model.DiskBytes[2] = 1 << 20
-	c := &controller{runner: &Runner{healDelay: time.Hour}}
+	nodes := nodeHealth{healDelay: time.Hour}
 	start := time.Now()
 	for _, elapsed := range []time.Duration{0, 59 * time.Second, time.Minute} {
 		observed := model.BuildObservation()
-		moves := placement.ComputePlan(observed, placement.Constraints{FullNodes: c.trackFullNodes(observed, start.Add(elapsed))}).Moves
+		nodes.observe(observed, start.Add(elapsed))
+		moves := placement.ComputePlan(observed, placement.Constraints{FullNodes: nodes.full}).Moves
 		if expected := elapsed == time.Minute; len(moves) > 0 != expected {
 			t.Fatalf("after %v: moves = %+v", elapsed, moves)
 		}
@@ -166,13 +152,13 @@ func TestFormatWaitsUntilARemovedNodeHasHadItsMap(t *testing.T) {
 	for id := range topology.NodeID(3) {
 		observed.Reports[id+1].SupportedFormat = topology.NewestFormat
 	}
-	c := &controller{runner: &Runner{}}
+	state := NewState(0)
 	now := time.Now()
 	for _, step := range []struct {
 		elapsed  time.Duration
 		expected topology.FormatVersion
 	}{{0, topology.MinimumFormat}, {time.Second, topology.MinimumFormat}, {time.Minute, topology.NewestFormat}} {
-		c.updateNodesAndFormat(next, observed, now.Add(step.elapsed))
+		state.ChangeMap(Decision{observed: observed, time: now.Add(step.elapsed)}, next)
 		if next.Node(4) != nil || next.FormatVersion != step.expected {
 			t.Fatalf("%v after the removal: node %v, format version %d, expected none and %d", step.elapsed, next.Node(4), next.FormatVersion, step.expected)
 		}

@@ -1,4 +1,4 @@
-package controller
+package rules
 
 import (
 	"errors"
@@ -35,10 +35,7 @@ func newStallScenario(t *testing.T) *stallScenario {
 func (s *stallScenario) reconcileAfter(elapsed time.Duration, busyShards map[topology.ShardID]*placement.Move) {
 	s.now = s.now.Add(elapsed)
 	s.monitor.observe(s.observed, s.now)
-	s.monitor.findAvoidedNodes(s.now)
-	var health controllerHealth
-	health.recordSuccess(s.now, s.monitor.findStalledMoves(s.observed, busyShards, s.now))
-	health.fillReport(s.observed.FindControllerReport(), s.now, minControllerTimeout)
+	s.observed.FindControllerReport().StalledMoves = s.monitor.findStalledMoves(s.observed, busyShards, s.now)
 }
 
 func (s *stallScenario) requireStall(expectedCause string) {
@@ -65,7 +62,7 @@ func TestStatusWarnsOfAStalledMove(t *testing.T) {
 	s.reconcileAfter(time.Hour, nil)
 	s.requireStall("does not gain")
 
-	s.group.Move = clustermap.Move{} // The worker cancels the move.
+	s.group.Move = clustermap.Move{} // The task cancels the move.
 	s.monitor.recordResult(0, nil)
 	s.reconcileAfter(time.Second, nil)
 	s.requireStall("does not gain")
@@ -93,21 +90,6 @@ func TestStatusWarnsOfAMoveThatFailsToStart(t *testing.T) {
 	s.requireStall("permission denied")
 	s.reconcileAfter(time.Hour, nil) // The planner no longer needs the move.
 	s.requireHealthy()
-}
-
-func TestStatusWarnsOfAControllerThatDoesNotWork(t *testing.T) {
-	for expectedCause, failure := range map[string]error{"has not finished a reconciliation": nil, "unreadable map": errors.New("unreadable map")} {
-		s := newStallScenario(t)
-		var health controllerHealth
-		health.recordSuccess(s.now, nil)
-		health.recordFailure(failure)
-		health.fillReport(s.observed.FindControllerReport(), s.now.Add(time.Second), minControllerTimeout)
-		s.requireHealthy()
-		health.fillReport(s.observed.FindControllerReport(), s.now.Add(minControllerTimeout), minControllerTimeout)
-		if status := clusterstatus.Build(s.observed); status.Health != clusterstatus.Degraded || statustest.FindProblem(status, expectedCause) == nil {
-			t.Errorf("the status is %s with %+v, expected a warning with the cause %q", status.Health, status.Problems, expectedCause)
-		}
-	}
 }
 
 func TestSlowDownloadIsNoStalledMove(t *testing.T) {
