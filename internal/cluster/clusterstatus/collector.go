@@ -206,5 +206,6 @@ func explainStall(observed *observation.Snapshot, shard topology.ShardID) *place
 	if cause == "" {
 		return nil
 	}
-	return &placement.MoveWait{Reason: "it makes no progress", Remedy: fmt.Sprintf("Check the disks of their nodes, the network between those, and --transfer-rate. Shard %s: %s.", clustermap.FormatShard(shard), cause)}
+	return &placement.MoveWait{Reason: "it makes no progress", Remedy: fmt.Sprintf(
+		"Check the disks of their nodes, the network between those, and --transfer-rate. Shard %s: %s.", clustermap.FormatShard(shard), cause)}
 }

@@ -76,7 +76,8 @@ func (list *problemList) addBlockingDisks(s Status) {
 	failedNodes := s.listNodesWithDiskFailure()
 	for _, shard := range s.Shards {
 		if names := strings.Join(listBlockingDisks(shard, failedNodes), " and "); names != "" {
-			list.add(observation.SeverityCritical, "Shards that refuse writes because their majority needs the disk of "+names, clustermap.FormatShard(shard.ID), s.describeDiskRemedy(names))
+			list.add(observation.SeverityCritical, "Shards that refuse writes because their majority needs the disk of "+names,
+				clustermap.FormatShard(shard.ID), s.describeDiskRemedy(names))
 		} else if shard.IsAtDiskReserve {
 			list.add(observation.SeverityCritical, "Shards that refuse writes because their disks are nearly full", clustermap.FormatShard(shard.ID), diskReserveRemedy)
 		}

@@ -86,7 +86,8 @@ const (
 // IsOnlyAtLimits reports whether the cluster is degraded by nothing but the series limit, a full directory or retention.
 func (s Status) IsOnlyAtLimits() bool {
 	return s.Health == Degraded && len(s.Problems) > 0 && !slices.ContainsFunc(s.Problems, func(problem Problem) bool {
-		return problem.Severity != observation.SeverityNotice && !slices.Contains([]string{seriesLimitCondition, fullDirectoryCondition, retentionCondition}, problem.Condition)
+		return problem.Severity != observation.SeverityNotice &&
+			!slices.Contains([]string{seriesLimitCondition, fullDirectoryCondition, retentionCondition}, problem.Condition)
 	})
 }
 
@@ -159,7 +160,8 @@ func (list *problemList) addNodeProblems(node NodeStatus, isHealingSuspended boo
 		list.add(observation.SeverityWarning, "Unreachable nodes, too many for automatic healing", node.Name,
 			"Restore them or the network. Run `sensorlog node remove NAME` for each that is gone for good.")
 	case node.State == NodeDead:
-		list.add(observation.SeverityWarning, "Dead nodes", node.Name, "Their replicas are rebuilt on spare nodes, if any. Restart them, or run `sensorlog node remove NAME`.")
+		list.add(observation.SeverityWarning, "Dead nodes", node.Name,
+			"Their replicas are rebuilt on spare nodes, if any. Restart them, or run `sensorlog node remove NAME`.")
 	default:
 		list.add(observation.SeverityWarning, "Unreachable nodes", node.Name, "Restart them. After --heal-delay their replicas are rebuilt on spare nodes, if any.")
 	}
@@ -239,7 +241,8 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus)
 		if len(nodes) == 1 {
 			severity = observation.SeverityNotice
 		}
-		list.add(severity, fmt.Sprintf("Shards with fewer than %d replicas", clustermap.ReplicationFactor), name, "Replicas are added as soon as there are nodes with free disk space.")
+		list.add(severity, fmt.Sprintf("Shards with fewer than %d replicas", clustermap.ReplicationFactor), name,
+			"Replicas are added as soon as there are nodes with free disk space.")
 	}
 	for _, replica := range shard.Replicas {
 		isCatchingUp := replica.State == ReplicaCatchingUp || replica.State == ReplicaRecovering && len(replica.AwaitedNodes) == 0 && shard.Leader != ""
@@ -263,7 +266,8 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus)
 		case replica.State == ReplicaDamaged:
 			list.add(observation.SeverityWarning, "Shards with damaged files on "+replica.Node, name, "They are repaired from a peer. Check the disk.")
 		case replica.State == ReplicaMissing:
-			list.add(observation.SeverityWarning, "Shards whose replica is missing on "+replica.Node, name, "It is recreated as soon as another replica of the shard is running.")
+			list.add(observation.SeverityWarning, "Shards whose replica is missing on "+replica.Node, name,
+				"It is recreated as soon as another replica of the shard is running.")
 		}
 	}
 }

@@ -124,9 +124,10 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 		if len(recovery.LostNodes) == 0 {
 			recovery.LostNodes = listBlockingNodes(observed, group, kept)
 		}
-		isMajorityLost := recovery.isAbsent || isEmptied(observed, group, newest) || slices.ContainsFunc(observed.Replicas[group.Shard], func(report *observation.ReplicaReport) bool {
-			return report.Has(observation.MajorityLost) && slices.Contains(group.Members(), report.ID)
-		})
+		isMajorityLost := recovery.isAbsent || isEmptied(observed, group, newest) ||
+			slices.ContainsFunc(observed.Replicas[group.Shard], func(report *observation.ReplicaReport) bool {
+				return report.Has(observation.MajorityLost) && slices.Contains(group.Members(), report.ID)
+			})
 		isMajorityLost = isMajorityLost || needsRolledBackVoter(observed, group, newest)
 		isRolledBack := isRolledBack(observed, group, newest)
 		if !isRolledBack && (len(recovery.LostNodes) == 0 && !isMajorityLost || hasHealthyMajority(observed, group, newest)) {
@@ -288,7 +289,9 @@ func isEmptied(observed *observation.Snapshot, group *clustermap.Group, newest *
 }
 
 // findNewestReplica returns the report of the eligible member with the newest log, or nil. Of equal logs with entries, it prefers one without known loss.
-func findNewestReplica(observed *observation.Snapshot, group *clustermap.Group, isEligible func(*observation.ReplicaReport) bool) (newest *observation.ReplicaReport) {
+func findNewestReplica(
+	observed *observation.Snapshot, group *clustermap.Group, isEligible func(*observation.ReplicaReport) bool,
+) (newest *observation.ReplicaReport) {
 	for _, id := range group.Members() {
 		report := observed.FindReplica(group.Shard, id)
 		if report == nil || !isEligible(report) {

@@ -51,7 +51,9 @@ func (model *Model) BuildObservation() *observation.Snapshot {
 			isLeader := index == 0 && len(reachable) > len(group.Replicas)/2
 			report := reports[id.Node()]
 			report.FreeBytes -= model.ShardBytes[group.Shard]
-			report.Replicas = append(report.Replicas, observation.ReplicaReport{Shard: group.Shard, ID: id, IsLeader: isLeader, Voters: group.Replicas, DiskBytes: model.ShardBytes[group.Shard]})
+			report.Replicas = append(report.Replicas, observation.ReplicaReport{
+				Shard: group.Shard, ID: id, IsLeader: isLeader, Voters: group.Replicas, DiskBytes: model.ShardBytes[group.Shard],
+			})
 		}
 	}
 	return observation.NewSnapshot(model.ClusterMap, reports)

@@ -1,0 +1,61 @@
+package rules
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
+	"github.com/juniper-grid/sensorlog/internal/cluster/placement"
+	"github.com/juniper-grid/sensorlog/internal/cluster/placement/placementtest"
+	"github.com/juniper-grid/sensorlog/internal/cluster/replicaops"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+)
+
+func TestGroupUpdateFailsAfterAnotherChangeOfTheGroup(t *testing.T) {
+	current := placementtest.NewMap(4, 1, 1, 1)
+	group := current.Group(0)
+	task := &Task{planned: &placement.Move{Remove: group.Replicas[0], GroupVersion: group.Version}}
+	action := NewState(time.Minute).StepTask(task, Result{}, current, time.Now())
+	next := current.Clone()
+	next.Group(0).Version++
+	if err := action.ChangeMap(next); action.Kind != UpdateGroup || err == nil || next.Group(0).Move != (clustermap.Move{}) {
+		t.Errorf("action %+v gave the group %+v and error %v, expected an update that fails", action, next.Group(0), err)
+	}
+}
+
+func TestOrphanBesideASoleVoterIsDroppedOnlyAfterACheckOfItsFiles(t *testing.T) {
+	for name, test := range map[string]struct {
+		conditions   observation.Conditions
+		verification Result
+		expected     []replicaops.Operation
+	}{
+		"intact":       {0, Result{}, []replicaops.Operation{replicaops.Repair, replicaops.Drop}},
+		"damaged":      {observation.Damaged, Result{}, nil},
+		"checking":     {0, Result{Reply: replicaops.Reply{IsVerifying: true}}, []replicaops.Operation{replicaops.Repair}},
+		"check failed": {0, Result{Err: errors.New("timeout")}, []replicaops.Operation{replicaops.Repair}},
+	} {
+		current := placementtest.NewMap(3, 1, 1, 1)
+		current.Group(0).Replicas = []topology.ReplicaID{1}
+		leader := observation.ReplicaReport{ID: 1, IsLeader: true, Voters: []topology.ReplicaID{1}, Conditions: test.conditions}
+		state, now := NewState(time.Minute), time.Now()
+		state.BeginObservation()
+		tasks, _ := state.StartTasks(state.Step(observation.NewSnapshot(current, map[topology.NodeID]*observation.NodeReport{
+			1: {Replicas: []observation.ReplicaReport{leader}},
+			2: {Replicas: []observation.ReplicaReport{{ID: 2, LastIndex: 9}}},
+		}), now))
+		state.StepTask(tasks[0], Result{}, current, now)
+		action := state.StepTask(tasks[0], Result{Reply: replicaops.Reply{Report: &leader}}, current, now)
+		var actual []replicaops.Operation
+		for action.Kind == Call {
+			actual = append(actual, action.Operation)
+			action = state.StepTask(tasks[0], test.verification, current, now)
+		}
+		isDropped := slices.Contains(test.expected, replicaops.Drop)
+		if !slices.Equal(actual, test.expected) || action.Kind != Finish || (action.Err == nil) != isDropped {
+			t.Errorf("%s: operations %v and then %+v, expected %v", name, actual, action, test.expected)
+		}
+	}
+}
