@@ -9,7 +9,8 @@ import (
 // maxDescribedBytes bounds an encoded result of DescribeSources, and so the time that it takes.
 const maxDescribedBytes = 1 << 20
 
-// DescribeSources returns the IDs of the sources with the given keys, without dropped series. It stops at maxDescribedBytes.
+// DescribeSources returns the IDs of the sources with the given keys, without dropped series.
+// It stops before the first source whose fields and names would exceed maxDescribedBytes.
 func (c *Catalog) DescribeSources(keys iter.Seq[[]byte]) *row.Descriptions {
 	const sourceBytes, fieldBytes = 4, 4
 	described := &row.Descriptions{}
@@ -29,6 +30,7 @@ func (c *Catalog) DescribeSources(keys iter.Seq[[]byte]) *row.Descriptions {
 			break
 		}
 		source.Fields = make([]row.DescribedField, 0, len(list.nameIDs))
+		nameCount := len(described.Names)
 		for position, nameID := range list.nameIDs {
 			field := list.getField(position)
 			if nameID == droppedName || c.isFieldDropped(slot, field) {
@@ -40,6 +42,10 @@ func (c *Catalog) DescribeSources(keys iter.Seq[[]byte]) *row.Descriptions {
 				ordinalByNameID[nameID] = ordinal
 				described.Names = append(described.Names, c.lookupName(nameID))
 				sizeBytes += len(described.Names[ordinal])
+				if sizeBytes > maxDescribedBytes {
+					described.Names = described.Names[:nameCount]
+					return described
+				}
 			}
 			source.Fields = append(source.Fields, row.DescribedField{Index: field, NameOrdinal: ordinal})
 		}
