@@ -26,6 +26,14 @@ The answer lists all fields of a source, so one request teaches the slow sensors
 
 So a node's first request for a source still costs about 115 ns per reading more than later ones, once. Replicas pay nothing more.
 
+## Found by an independent model's test
+
+It sent the same random writes and deletions to three nodes and to one without lookups, and compared every response and reading. No final response or reading differed, but it found two regressions.
+
+- **The bound of the answer did not count the names of its last source.** For a source with 240,000 names of 1 KB, a write of one field took 6 s and caused two elections (`TestDescriptionsCountFieldNamesAgainstTheLimit`).
+- **Rows that a lookup had numbered regained their names only from the cache,** which learns nothing while it is full or after an outdated ID. After a deletion, one request in 2,300 got a needless 503.
+  The part now keeps its lookup (`TestRowsOfALookupRegainTheirNamesWithoutTheCache`).
+
 ## The rest of the loss
 
 Each row adds to the one before. The figures are from seconds 25 to 34 after a burst of 12 M/s, three runs each on a quiet 32-core machine, alternating with another row.

@@ -28,6 +28,8 @@ type destinationState struct {
 	omittedRows             row.Fingerprints
 	// omittedLines describes the last elements of omittedRows. They are reported unless another attempt has stored them.
 	omittedLines []omittedLine
+	// lookup is the one that has numbered rows of the part, or nil.
+	lookup *partLookup
 }
 
 // useDestination returns the index of the state of destination. The first call fixes the epoch of its rows.

@@ -1,13 +1,16 @@
 package ingest
 
 import (
+	"slices"
+
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
 // A deletion can drop a series whose IDs are cached, and a shard can lose it. Its leader then refuses the part, whose text is gone by then.
-// So the cache keeps enough to turn numbered rows back into named ones, and the client notices nothing.
+// So the cache and the request's lookups keep enough to turn numbered rows back into named ones, and the client notices nothing.
 
 const keyChunkBytes = 32 << 10
 
@@ -23,9 +26,17 @@ func (c *sourceCache) appendKey(key []byte) {
 	c.keys[last] = wire.AppendBytes(c.keys[last], key)
 }
 
-// sourceNames are the cached field names of one source ID, by source key.
+// sourceNames are the known field names of one source ID, by source key.
 // An ID has several keys if its shard has lost entries and then assigned it again.
 type sourceNames map[string]map[row.FieldIndex]string
+
+// addKey returns the field names of key, to which the caller adds.
+func (s sourceNames) addKey(key []byte) map[row.FieldIndex]string {
+	if s[string(key)] == nil {
+		s[string(key)] = map[row.FieldIndex]string{}
+	}
+	return s[string(key)]
+}
 
 // appendNamedRow appends the named form of a numbered row, and reports whether s has the names with the expected checksum.
 func (s sourceNames) appendNamedRow(dst []byte, numbered row.Row, expected row.NameChecksum) (extended []byte, isFound bool) {
@@ -59,14 +70,24 @@ func (c *sourceCache) findNames(state *destinationState, sources map[row.SourceI
 			if cached.destination != state.Destination || cached.epoch != state.epoch || sources[cached.id] == nil {
 				continue
 			}
-			names := sources[cached.id][string(key)]
-			if names == nil {
-				names = map[row.FieldIndex]string{}
-				sources[cached.id][string(key)] = names
-			}
+			names := sources[cached.id].addKey(key)
 			for slot, field := range cached.layout.indexes {
 				names[field] = unescapeName(cached.layout.dictionary.name(slot))
 			}
+		}
+	}
+}
+
+// findNames fills in the sources that l has described. The cache may lack them, because it is full or has an outdated ID.
+func (l *partLookup) findNames(sources map[row.SourceID]sourceNames) {
+	keys := slices.Collect(store.ListLookupKeys(l.request))
+	for ordinal, described := range l.descriptions.Sources {
+		if len(described.Fields) == 0 || sources[described.ID] == nil { // An unknown source has the ID 0.
+			continue
+		}
+		names := sources[described.ID].addKey(keys[ordinal])
+		for _, field := range described.Fields {
+			names[field.Index] = l.descriptions.Names[field.NameOrdinal]
 		}
 	}
 }
@@ -96,6 +117,9 @@ func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
 		}
 	}
 	b.cache.findNames(state, sources)
+	if state.lookup != nil {
+		state.lookup.findNames(sources)
+	}
 
 	command := append([]byte(nil), part.Command[:row.BatchHeaderBytes]...)
 	for rows, next := part.Command[row.BatchHeaderBytes:], state.firstRecord; len(rows) > 0; next = b.records[next].next {

@@ -25,6 +25,9 @@ const (
 type partLookup struct {
 	part  *replica.Part
 	state *destinationState
+	// request lists the source keys, and descriptions is its answer.
+	request      []byte
+	descriptions row.Descriptions
 	// keyOrdinals holds, for each named row, the position of its source key in the lookup.
 	keyOrdinals []int32
 	// numberedCommand is the part's command with every row numbered whose series exist.
@@ -43,7 +46,8 @@ func (b *batch) lookUpUncachedSources() error {
 	for index := range b.parts {
 		lookup := partLookup{part: &b.parts[index], state: b.findState(&b.parts[index])}
 		if !stalls.Includes(lookup.part.Shard) && b.hasUncachedSource(lookup.state) {
-			requests = append(requests, replica.Part{Shard: lookup.part.Shard, Command: lookup.encodeRequest()})
+			lookup.request = lookup.encodeRequest()
+			requests = append(requests, replica.Part{Shard: lookup.part.Shard, Command: lookup.request})
 			lookups = append(lookups, lookup)
 		}
 	}
@@ -121,6 +125,8 @@ func (b *batch) numberRows(lookup *partLookup, answer []byte) {
 	}
 	table := newNameTable(descriptions.Names)
 	state, keyOrdinals := lookup.state, lookup.keyOrdinals
+	lookup.descriptions = descriptions
+	state.lookup = lookup
 	firstResolved := len(b.resolvedRows)
 	command := append(make([]byte, 0, len(lookup.part.Command)/4), lookup.part.Command[:row.BatchHeaderBytes]...)
 	for rows, next := lookup.part.Command[row.BatchHeaderBytes:], state.firstRecord; len(rows) > 0; next = b.records[next].next {

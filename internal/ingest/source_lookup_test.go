@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -62,6 +63,22 @@ func TestFailedWriteStillCachesTheIDs(t *testing.T) {
 	if engine.NamedRowCount() != namedRowCount || engine.LookupCount() != lookupCount {
 		t.Errorf("the retry had %d named rows and %d lookups, expected none", engine.NamedRowCount()-namedRowCount, engine.LookupCount()-lookupCount)
 	}
+}
+
+// A full cache does not learn the IDs of a lookup, so their names must come from the lookup itself.
+func TestRowsOfALookupRegainTheirNamesWithoutTheCache(t *testing.T) {
+	body := formatModelLines(`m,turbine=t%[1]d a=%[1]d,b\ c=2i 1`)
+	engine := &ingesttest.Engine{}
+	requireWritten(t, newTestWriter(engine), newRequest(body))
+	expected := engine.Readings()
+	engine.ClearReadings()
+	second := newTestWriter(engine)
+	second.cache.Store(newSourceCache(0))
+	invalidateIDs := sync.OnceFunc(engine.RollBackIDs) // After the lookups, like a deletion that was not yet applied.
+	engine.Intercept = func(_ *replica.Part, _ bool, apply func()) { invalidateIDs(); apply() }
+	requireWritten(t, second, newRequest(body))
+	requireReadings(t, engine, expected)
+	requireNoMemoryHeld(t, second)
 }
 
 func TestLookupWaitsForTheUpgrade(t *testing.T) {
