@@ -25,7 +25,7 @@ Another independent model showed that this does not help on the leader itself; n
 For 30 s after a replica has reported damage, the coordinator now asks other replicas first (`TestReadsBypassADamagedLeader`). A follower already confirms a leader read with the leader or refuses it, so no protocol changed.
 Every third attempt still asks the damaged node, which may be the only one that can confirm a read (`TestBypassOfADamagedLeaderStaysLinearizable`).
 The first version recorded nodes, not replicas. An independent model's test with two damaged nodes and a paused third showed that intact reads then waited 2 s for the paused one, and with three damaged nodes no bypass was left.
-The error now names the shard, a first attempt goes to no silent node, and newly found damage has repetitions of its own (`TestBypassDependsOnTheDamagedShards`, `TestNewDamageHasItsOwnRepetitions`).
+The error now names the shard, a first attempt goes to no silent node, and newly found damage has repetitions of its own (`TestBypassDependsOnTheDamagedShards`, `TestNewDamageRenewsTheRetryTimeout`).
 Handing over the leadership was rejected: a node cannot decline it for one shard, so the preferred leader would get it back after 3 s.
 
 `TestReadingsOutlastFailuresInMidStream` failed once more, under the race detector on a busy machine. This time the test was wrong: it compacted the shards inside the second request, which made the peer silent for 11 s,

@@ -1,9 +1,14 @@
 package fanout
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
@@ -42,4 +47,27 @@ func TestBypassDependsOnTheDamagedShards(t *testing.T) {
 			t.Errorf("%s: the shards go to the nodes %v, expected %v", name, actual, test.expected)
 		}
 	}
+}
+
+// Each newly found damaged replica changes where the next attempt goes, so the query continues although its retry timeout has passed.
+func TestNewDamageRenewsTheRetryTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &Dispatcher{RetryTimeout: defaultRetryTimeout, retries: prometheus.NewCounter(prometheus.CounterOpts{})}
+		reportDamage := func(shard topology.ShardID, renewalCount int) error {
+			ctx, cancel := context.WithCancelCause(t.Context())
+			defer cancel(nil) // It ends the retry during its backoff.
+			s := &stream{coordinator: &coordinator{dispatcher: d, plan: &plan.Plan{}, ctx: ctx, cancel: cancel}, node: 1}
+			s.Shards, s.failureCount, s.renewalCount, s.deadline = []topology.ShardID{shard}, 1, renewalCount, time.Now().Add(-time.Second)
+			s.retryUndeliveredShards(plan.ReportDamagedShard(shard, store.ErrCorruption), 0)
+			return context.Cause(ctx)
+		}
+		for renewalCount := range 8 {
+			if err := reportDamage(topology.ShardID(renewalCount), renewalCount); err != nil {
+				t.Errorf("new damage after %d renewals failed the query with %v, expected a retry", renewalCount, err)
+			}
+		}
+		if err := reportDamage(0, 0); !errors.Is(err, plan.ErrUnavailable) {
+			t.Errorf("known damage gave the error %v, expected ErrUnavailable", err)
+		}
+	})
 }
