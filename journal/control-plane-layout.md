@@ -41,7 +41,11 @@ a recovering replica as a healthy one, so it would need both forms and a format 
 `rules.State.Step` decides from an observation, and `StepTask` returns one action of a membership change at a time. The simulation models the groups
 instead of running `replica.Host`, so a seed of several simulated minutes with up to about 20 nodes takes 25 ms. The cost is that it cannot find a disagreement between the model and consensus.
 
-It has found no lost voter and no cluster that fails to heal. Three expectations of its first version were wrong:
+Seed 1994 found a bug that the earlier code had too. A promotion that had timed out reached the leader after its move was canceled, and the target's node then left the map.
+The map could not record the fourth voter, so the group never settled or moved again. A task now removes such a voter. Keeping the node in the map until the
+task ends would not do, because the next controller does not know of the task.
+
+Three expectations of the simulation's first version were wrong:
 
 | Expectation | Actual behavior |
 |---|---|

@@ -15,21 +15,25 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
-var controllerSeedCount = flag.Uint64("controller-seeds", 300, "number of seeds of TestControllerHealsThroughFaults")
+var (
+	firstControllerSeed = flag.Uint64("first-controller-seed", 0, "first seed of TestControllerHealsThroughFaults")
+	controllerSeedCount = flag.Uint64("controller-seeds", 300, "number of seeds of TestControllerHealsThroughFaults")
+)
 
 // checkGroup requires what must hold at every instant, whatever the faults.
 func (s *controlSimulation) checkGroup(shard topology.ShardID) {
 	voters := s.groups[shard].voters
-	if len(voters) < clustermap.ReplicationFactor {
-		s.failf("shard %d has only the voters %v", shard, voters)
-	}
+	listedCount := 0
 	for _, id := range voters {
 		if s.nodes[id.Node()].replicas[shard] != id {
 			s.failf("voter %v of shard %d was deleted", id, shard)
 		}
-		if s.clusterMap.Node(id.Node()) == nil {
-			s.failf("the node of voter %v of shard %d was removed from the map", id, shard)
+		if s.clusterMap.Node(id.Node()) != nil {
+			listedCount++
 		}
+	}
+	if listedCount < clustermap.ReplicationFactor {
+		s.failf("shard %d has the voters %v, of which only %d are on nodes of the map", shard, voters, listedCount)
 	}
 }
 
@@ -154,8 +158,8 @@ func (s *controlSimulation) runScenario() {
 
 func TestControllerHealsThroughFaults(t *testing.T) {
 	operationCounts := map[replicaops.Operation]int{}
-	for seed := range *controllerSeedCount {
-		s := newControlSimulation(t, seed)
+	for index := range *controllerSeedCount {
+		s := newControlSimulation(t, *firstControllerSeed+index)
 		s.runScenario()
 		for _, line := range s.history {
 			operationCounts[replicaops.Operation(strings.Fields(line)[2])]++

@@ -159,6 +159,9 @@ func (t taskStep) handleDescription(result Result) Action {
 			return t.changeMembership(replicaops.Remove, learner)
 		}
 	}
+	if stray := t.findStrayVoter(); stray != 0 {
+		return t.changeMembership(replicaops.Remove, stray)
+	}
 	// A forced recovery cancels the move, whose target may be among the lost nodes.
 	isForced := epoch > group.Epoch
 	// Other voters than the planned ones, as after a forced recovery, cancel the removal.
@@ -177,6 +180,17 @@ func (t taskStep) handleDescription(result Result) Action {
 		return action
 	}
 	return t.dropOrphans()
+}
+
+// findStrayVoter returns a voter beyond the group's replicas whose node has left the map, or zero. A delayed promotion can take
+// effect after its move was canceled and its node removed. The map cannot record such a voter, so the group would never settle.
+func (t taskStep) findStrayVoter() topology.ReplicaID {
+	isMissing := func(id topology.ReplicaID) bool { return !slices.Contains(t.leader.Voters, id) }
+	index := slices.IndexFunc(t.leader.Voters, func(id topology.ReplicaID) bool { return t.current.Node(id.Node()) == nil })
+	if index < 0 || slices.ContainsFunc(t.group.Replicas, isMissing) {
+		return 0
+	}
+	return t.leader.Voters[index]
 }
 
 // isRemovalSuperseded reports whether the move would remove a working voter and keep a lost one, or needs a lost one to

@@ -59,3 +59,21 @@ func TestOrphanBesideASoleVoterIsDroppedOnlyAfterACheckOfItsFiles(t *testing.T) 
 		}
 	}
 }
+
+// The move to n4 was canceled, n4 has left the map, and a delayed promotion has made its replica a voter nevertheless.
+func TestSurplusVoterOnARemovedNodeIsRemoved(t *testing.T) {
+	stray := topology.NewReplicaID(4, 7)
+	for _, test := range []struct {
+		voters    []topology.ReplicaID
+		isRemoved bool
+	}{{[]topology.ReplicaID{1, 2, 3, stray}, true}, {[]topology.ReplicaID{1, 2, stray}, false}} {
+		current := placementtest.NewMap(3, 1, 1, 1)
+		state, task, now := NewState(time.Minute), &Task{}, time.Now()
+		state.StepTask(task, Result{}, current, now)
+		leader := &observation.ReplicaReport{ID: 1, IsLeader: true, Voters: test.voters}
+		action := state.StepTask(task, Result{Reply: replicaops.Reply{Report: leader}}, current, now)
+		if actual := action.Operation == replicaops.Remove && action.Replica == stray; actual != test.isRemoved {
+			t.Errorf("voters %v: action = %+v, expected the removal of %v: %t", test.voters, action, stray, test.isRemoved)
+		}
+	}
+}
