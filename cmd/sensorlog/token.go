@@ -45,8 +45,14 @@ func (f clientFlags) issueToken(ctx context.Context, path string, form url.Value
 		secret = issued.Secret
 	}
 	isUnknown := errors.Is(err, errOutcomeUnknown)
-	if isUnknown && f.isTokenValid(ctx, secret) {
-		err = nil
+	// A proxy may have repeated the request, so a refusal can be that of a second copy, whose credential the first has invalidated.
+	if _, isResponse := errors.AsType[*responseError](err); isUnknown || isResponse {
+		isListed, lookupErr := f.lookUpToken(ctx, secret)
+		if isListed {
+			err = nil
+		} else if lookupErr != nil && !isUnknown && hasStatus(err, http.StatusUnauthorized) {
+			isUnknown, err = true, fmt.Errorf("%w; %w, because a proxy may have repeated the request: %w", err, errOutcomeUnknown, lookupErr)
+		}
 	}
 	id := security.ComputeTokenID(secret)
 	switch {
@@ -64,14 +70,17 @@ func (f clientFlags) issueToken(ctx context.Context, path string, form url.Value
 	return errors.Join(err, printErr)
 }
 
-// isTokenValid reports whether a node lists the token of secret. It also tries secret as the credential,
+// lookUpToken reports whether the cluster has the token of secret. It also tries secret as the credential,
 // since a first token or a rotation may have ended the access that f had.
-func (f clientFlags) isTokenValid(ctx context.Context, secret string) bool {
-	return slices.ContainsFunc([]string{f.Token, secret}, func(credential string) bool {
-		f.Token = credential
-		tokens, _ := f.fetchTokens(ctx) // Without a list, the outcome stays unknown.
-		return slices.ContainsFunc(tokens, func(token security.Token) bool { return token.ID == security.ComputeTokenID(secret) })
-	})
+func (f clientFlags) lookUpToken(ctx context.Context, secret string) (isListed bool, err error) {
+	tokens, err := f.fetchTokens(ctx)
+	if err != nil {
+		f.Token = secret
+		if tokens, err = f.fetchTokens(ctx); hasStatus(err, http.StatusUnauthorized) {
+			return false, nil
+		}
+	}
+	return slices.ContainsFunc(tokens, func(token security.Token) bool { return token.ID == security.ComputeTokenID(secret) }), err
 }
 
 func (f clientFlags) fetchTokens(ctx context.Context) ([]security.Token, error) {
