@@ -66,6 +66,11 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Such a cluster's release cannot restore this manifest version, and its status may not show that tokens are required.
+	if status.FormatVersion < topology.MinimumFormat {
+		return fmt.Errorf("no backup was added: the cluster's format version is below %d, so use the sensorlog command of the cluster's release",
+			topology.MinimumFormat)
+	}
 	var result backup.Result
 	return runLocked(directory, func(directory backup.Directory) error {
 		if result.Manifest == nil { // Otherwise only the pruning is repeated.

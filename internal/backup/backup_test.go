@@ -323,3 +323,12 @@ func FuzzReceiveStream(f *testing.F) {
 		}
 	})
 }
+
+// Releases before 0.5.0 restore only versions 1 and 2, and would take canceled batch IDs for applied ones.
+func TestNewBackupHasManifestVersion3(t *testing.T) {
+	result, err := newDirectory(memfs.New()).Create(t.Context(), newTestEngine(t).buildOptions(nil))
+	requireNoError(t, err)
+	if result.Manifest.Version != 3 {
+		t.Errorf("the manifest has version %d, expected 3", result.Manifest.Version)
+	}
+}

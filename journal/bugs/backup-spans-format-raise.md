@@ -12,4 +12,7 @@
 
 **Cost.** Such a backup first spends about 4 s on refused attempts, and prints only the bytes that its second pass copied.
 
-**Test.** `TestBackupRestartsIfTheFormatVersionRises` failed before.
+**Since version 5 is the minimum,** the command always sends `format_version`, so the restart is deleted. It refuses a cluster below that version.
+Without that check it backed up a 0.2.0 cluster, which ignores the parameter, into a manifest that 0.2.0 cannot restore and that omits the need for tokens.
+
+**Tests.** `TestBackupSucceedsIfTheFormatVersionRises` and `TestBackupOfAClusterBelowTheMinimumFormatIsRefused`.
