@@ -33,7 +33,8 @@ func (c *fakeCluster) startNode(isFailing func(isChange bool) bool, fail func(ht
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		path := request.URL.Path
-		isChange := request.FormValue("confirm") == "true" || strings.HasPrefix(path, "/api/v1/nodes/") && !strings.HasSuffix(path, "/vouch")
+		isChange := request.FormValue("confirm") == "true" || strings.HasPrefix(path, "/api/v1/nodes/") && !strings.HasSuffix(path, "/vouch") ||
+			strings.HasPrefix(path, tokensPath) && request.Method == http.MethodPost
 		if isChange {
 			c.bindings = append(c.bindings, request.FormValue("precondition")+request.FormValue("nonce")+request.FormValue("process_id")+request.FormValue("listing"))
 		}
@@ -70,6 +71,8 @@ func buildChangeCommands(t *testing.T, urls ...string) map[string]interface{ Run
 		"node vouch --all":    &nodeVouchCommand{clientFlags: flags, All: true, Confirm: true},
 		"node force-recovery": &nodeForceRecoveryCommand{clientFlags: flags, Confirm: true},
 		"retention set":       &retentionSetCommand{clientFlags: flags, Readings: new("30d"), Confirm: true},
+		"token create":        &tokenCreateCommand{clientFlags: flags},
+		"token rotate":        &tokenRotateCommand{flags, "id", "1d"},
 		"delete":              &deleteCommand{clientFlags: flags, Confirm: true},
 	}
 }

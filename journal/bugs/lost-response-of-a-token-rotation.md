@@ -12,4 +12,6 @@
 
 **Fix.** [The client generates the secret](../security.md#secrets-and-revocations).
 
-**Test.** `TestLostResponseLosesNoSecret`.
+**Missed at first.** A proxy that retries by itself returns only the second copy's 401, which the command took for a definite failure. It now looks the token up after any error response.
+
+**Tests.** `TestLostResponseLosesNoSecret` and `TestRetryOfAProxyLosesNoSecret`.
