@@ -31,6 +31,9 @@ The entry carries the deletion's ID in place of the request ID, so the search th
 - A nonce for one term would make every election fail a deletion, which 0.5.0 rode out. So a nonce can be renewed: it keeps its ID and first index. Only a live client renews, never a delayed copy.
 - Revoking nonces after an unknown outcome was not built. The command may reach no leader then, so it must be able to wait for the expiry anyway.
 
+A retry after a lost response counted what was left, so `delete` printed "Deleted nothing" for data that it had removed. A leader now marks its answer to an applied copy, and the reply has a warning instead of counts.
+Dropping the counts in the command would have missed the retries of a proxy.
+
 ## Forced recovery and vouching
 
 The plan is the listing's `shards`, with the kept replica's term. A confirmation needs the same term and last index, so a plan from an earlier outage is refused. It may give up less than the plan, so that it can finish a partial recovery.

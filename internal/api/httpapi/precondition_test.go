@@ -172,11 +172,16 @@ func TestDelayedCopyOfADeletionKeepsALaterWrite(t *testing.T) {
 	nonce := fetchNonce("")
 	f.requireResponse(http.StatusBadRequest, "POST /api/v1/delete?match[]=power&confirm=true"+nonce)
 	f.requireResponse(http.StatusBadRequest, "POST /api/v1/delete"+parameters+"&confirm=true&nonce=invalid")
-	f.requireResponse(http.StatusOK, "POST /api/v1/delete"+parameters+"&confirm=true"+nonce)
+	if reply := f.requireResponse(http.StatusOK, "POST /api/v1/delete"+parameters+"&confirm=true"+nonce); reply["numeric_reading_count"] != 1.0 {
+		t.Fatalf("the reply is %v, expected 1 deleted reading", reply)
+	}
 	requireReadingCount(0)
 	writeReading()
 	for _, repeated := range []string{nonce, fetchNonce(nonce)} {
-		f.requireResponse(http.StatusOK, "POST /api/v1/delete"+parameters+"&confirm=true"+repeated)
+		reply := f.requireResponse(http.StatusOK, "POST /api/v1/delete"+parameters+"&confirm=true"+repeated)
+		if reply["numeric_reading_count"] != nil || reply["warning"] == nil {
+			t.Fatalf("the reply to a copy is %v, expected a warning instead of the counts of data that was not deleted", reply)
+		}
 		requireReadingCount(1)
 	}
 	f.requireResponse(http.StatusOK, "POST /api/v1/delete"+parameters+"&confirm=true")

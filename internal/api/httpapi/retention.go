@@ -82,15 +82,18 @@ func runDeletion(ctx context.Context, service *retention.Service, deletion reten
 	}
 	countContext, cancel := context.WithTimeout(ctx, deletionCountTimeout)
 	defer cancel()
-	preview, err := service.PreviewDeletion(countContext, deletion)
+	preview, countErr := service.PreviewDeletion(countContext, deletion)
 	if ctx.Err() != nil { // A client that has left must not lose what it writes next.
 		return deletionResult{}, ctx.Err()
 	}
-	result := deletionResult{Preview: &preview, Applied: true}
-	if err != nil {
-		result = deletionResult{Applied: true, Warning: "the deleted data could not be counted: " + err.Error()}
+	isRepeated, err := service.Delete(ctx, deletion, nonce)
+	if isRepeated {
+		countErr = errors.New("an earlier copy of the request had already deleted some or all of it")
 	}
-	return result, service.Delete(ctx, deletion, nonce)
+	if countErr != nil {
+		return deletionResult{Applied: true, Warning: "the deleted data could not be counted: " + countErr.Error()}, err
+	}
+	return deletionResult{Preview: &preview, Applied: true}, err
 }
 
 // parseDeletion refuses an edge outside the range of timestamps. A query takes that for no bound, but it is usually in another unit.

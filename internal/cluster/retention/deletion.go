@@ -80,7 +80,8 @@ func (s *Service) PreviewDeletion(ctx context.Context, deletion Deletion) (Previ
 
 // Delete returns nil once every shard that may hold a matching series has committed deletion. If nonce is nil,
 // it issues and renews one itself, for as long as ctx shows that the client is waiting.
-func (s *Service) Delete(ctx context.Context, deletion Deletion, nonce *Nonce) (err error) {
+// isRepeated says that a shard may have applied another copy of the request before this call.
+func (s *Service) Delete(ctx context.Context, deletion Deletion, nonce *Nonce) (isRepeated bool, err error) {
 	if nonce != nil {
 		return s.applyDeletion(deletion, nonce)
 	}
@@ -92,32 +93,32 @@ func (s *Service) Delete(ctx context.Context, deletion Deletion, nonce *Nonce) (
 			err = cmp.Or(err, issueErr)
 			break
 		}
-		if err = s.applyDeletion(deletion, nonce); !errors.Is(err, ErrStaleNonce) {
+		if _, err = s.applyDeletion(deletion, nonce); !errors.Is(err, ErrStaleNonce) {
 			break
 		}
 	}
 	if errors.Is(err, ErrStaleNonce) { // The client has no nonce to renew.
-		return errors.New(err.Error())
+		return false, errors.New(err.Error())
 	}
-	return err
+	return false, err
 }
 
 // applyDeletion takes a nil nonce only in a cluster that supports none.
-func (s *Service) applyDeletion(deletion Deletion, nonce *Nonce) error {
+func (s *Service) applyDeletion(deletion Deletion, nonce *Nonce) (isRepeated bool, err error) {
 	request, err := s.prepareDeletion(deletion, nonce)
 	if err != nil {
-		return err
+		return false, err
 	}
 	command, err := store.EncodeDeletion(deletion.Selectors, deletion.Range)
 	if err != nil {
-		return fmt.Errorf("%w: %w", query.ErrInvalid, err)
+		return false, fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}
 	shards := nonce.addShards(s.config.Queries.ListCurrentShards(request))
 	var failed []replica.Part
 	if nonce == nil {
 		failed = s.writeParts(buildParts(shards, command), writeTimeout)
 	} else {
-		failed = s.writeWithNonce(shards, command, nonce)
+		failed, isRepeated = s.writeWithNonce(shards, command, nonce)
 	}
 	err = describeFailures(failed, len(shards))
 	if err != nil && !slices.ContainsFunc(failed, func(part replica.Part) bool { return part.Reason != replica.StaleNonceReason }) {
@@ -125,7 +126,7 @@ func (s *Service) applyDeletion(deletion Deletion, nonce *Nonce) error {
 	}
 	s.config.Logger.Info("deletion", "selectors", deletion.Selectors, "min_timestamp", deletion.Range.Min, "max_timestamp", deletion.Range.Max, "error", err)
 	if err != nil {
-		return fmt.Errorf("the deletion may be incomplete, so repeat it: %w", err)
+		return false, fmt.Errorf("the deletion may be incomplete, so repeat it: %w", err)
 	}
-	return nil
+	return isRepeated, nil
 }

@@ -126,7 +126,8 @@ func (s *Service) IssueNonce(deletion Deletion, previous *Nonce) (*Nonce, error)
 }
 
 // writeWithNonce proposes the deletion command to shards, and returns the parts that are not known to be committed.
-func (s *Service) writeWithNonce(shards []topology.ShardID, command []byte, nonce *Nonce) []replica.Part {
+// isRepeated is that of Delete.
+func (s *Service) writeWithNonce(shards []topology.ShardID, command []byte, nonce *Nonce) (failed []replica.Part, isRepeated bool) {
 	var parts, skipped []replica.Part
 	for _, shard := range shards {
 		switch shardNonce, isListed := nonce.shards[shard]; {
@@ -138,5 +139,6 @@ func (s *Service) writeWithNonce(shards []topology.ShardID, command []byte, nonc
 			parts = append(parts, replica.Part{Shard: shard, Command: replica.EncodeDeletionWithNonce(nonce.deletionID, shardNonce, command)})
 		}
 	}
-	return append(s.writeParts(parts, writeTimeout), skipped...)
+	failed = append(s.writeParts(parts, writeTimeout), skipped...)
+	return failed, slices.ContainsFunc(parts, func(part replica.Part) bool { return string(part.Resolution) == replica.DeletedEarlierResolution })
 }

@@ -24,6 +24,8 @@ const (
 	NonceLifetime = 30 * time.Second
 	// StaleNonceReason accompanies the refusal of a deletion that the shard has not applied, and never will with that nonce.
 	StaleNonceReason = "the nonce has expired, or the shard's leader has changed"
+	// DeletedEarlierResolution is the Part.Resolution of a deletion of which the shard had already applied a copy.
+	DeletedEarlierResolution = "deleted earlier"
 	// maxUsedNonces bounds deletionHistory.entries.
 	maxUsedNonces = 256
 )
@@ -112,13 +114,13 @@ func (h *proposalHandler) filterNonce(g *group, p *proposal) bool {
 	history := &g.deletions.history
 	deletionID := binary.LittleEndian.Uint64(p.data)
 	if position := slices.IndexFunc(history.entries, func(entry appendedDeletion) bool { return entry.id == deletionID }); position >= 0 {
-		h.answerDuplicate(g, p, history.entries[position].index)
+		h.answerDeletionCopy(g, p, history.entries[position].index)
 		return true
 	}
 	if p.nonce.SearchAfter < history.completeAfter {
 		index, isComplete := g.findRequest(deletionID, p.nonce.SearchAfter)
 		if index != 0 {
-			h.answerDuplicate(g, p, index)
+			h.answerDeletionCopy(g, p, index)
 			return true
 		} else if !isComplete {
 			h.answer(g, p, frame.Compacted, nil)
@@ -130,6 +132,16 @@ func (h *proposalHandler) filterNonce(g *group, p *proposal) bool {
 		h.answer(g, p, Invalid, []byte(StaleNonceReason))
 	}
 	return isStale
+}
+
+// answerDeletionCopy confirms p, of which the log has a copy at index.
+func (h *proposalHandler) answerDeletionCopy(g *group, p *proposal, index topology.LogIndex) {
+	if index > g.core.Applied() {
+		h.answerDuplicate(g, p, index)
+		return
+	}
+	h.counters.Duplicates++
+	h.answer(g, p, Committed, []byte(DeletedEarlierResolution))
 }
 
 // appendDeletion appends a resolved deletion. It checks and consumes the nonce in the same step, because matching the selectors takes time.
