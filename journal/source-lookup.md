@@ -28,9 +28,11 @@ So a node's first request for a source still costs about 115 ns per reading more
 
 ## Found by an independent model's test
 
-It sent the same random writes and deletions to three nodes and to one without lookups, and compared every response and reading. No final response or reading differed, but it found two regressions.
+It sent the same random writes and deletions to three nodes and to one without lookups, and compared every response and reading. No final response or reading differed, but it found three regressions.
 
 - **The bound of the answer did not count the names of its last source.** For a source with 240,000 names of 1 KB, a write of one field took 6 s and caused two elections (`TestDescriptionsCountFieldNamesAgainstTheLimit`).
+- **Remote write took quadratic time for a wide source,** because it caches one series at a time and each lookup listed all fields. 2,000 requests for the 40,000 series of one source took 12 to over 20 s, against 0.6 s without lookups.
+  A source with more than 4,096 fields is no longer described, and its uncached rows keep their names: 1.3 s, on a busier machine (`TestWideSourceIsDescribedWithoutFields`).
 - **Rows that a lookup had numbered regained their names only from the cache,** which learns nothing while it is full or after an outdated ID. After a deletion, one request in 2,300 got a needless 503.
   The part now keeps its lookup (`TestRowsOfALookupRegainTheirNamesWithoutTheCache`).
 

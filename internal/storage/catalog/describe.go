@@ -6,8 +6,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
-// maxDescribedBytes bounds an encoded result of DescribeSources, and so the time that it takes.
-const maxDescribedBytes = 1 << 20
+const (
+	// maxDescribedBytes bounds an encoded result of DescribeSources, and so the time that it takes.
+	maxDescribedBytes = 1 << 20
+	// A source with more than maxDescribedFields is described as unknown. Its description would cost more than the names in a request.
+	maxDescribedFields = 4096
+)
 
 // DescribeSources returns the IDs of the sources with the given keys, without dropped series.
 // It stops before the first source whose fields and names would exceed maxDescribedBytes.
@@ -24,6 +28,9 @@ func (c *Catalog) DescribeSources(keys iter.Seq[[]byte]) *row.Descriptions {
 			source.ID = id
 			slot, _ = c.findSlot(id)
 			list = c.listFields(slot)
+		}
+		if len(list.nameIDs) > maxDescribedFields {
+			list = fieldList{}
 		}
 		sizeBytes += sourceBytes + fieldBytes*len(list.nameIDs)
 		if sizeBytes > maxDescribedBytes {

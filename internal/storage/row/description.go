@@ -16,7 +16,7 @@ type DescribedField struct {
 	NameOrdinal uint32
 }
 
-// DescribedSource answers one key. It has no fields if the source is unknown.
+// DescribedSource answers one key. It has no fields if the source is unknown or too wide.
 type DescribedSource struct {
 	ID     SourceID
 	Fields []DescribedField
