@@ -61,17 +61,17 @@ func (c *crashTest) waitUntilTargetLeads() {
 	})
 }
 
-// waitForCrash calls provoke until the target has died at step.
-func (c *crashTest) waitForCrash(step string, provoke func()) {
-	c.cluster.WaitUntil(c.target.Name+" reaches "+step, func() error {
-		if !c.target.IsRunning() {
+// waitForCrash calls provoke until node has died at step.
+func (c *crashTest) waitForCrash(node *harness.Node, step string, provoke func()) {
+	c.cluster.WaitUntil(node.Name+" reaches "+step, func() error {
+		if !node.IsRunning() {
 			return nil
 		}
 		provoke()
 		return errors.New("it is still running")
 	})
-	if !strings.Contains(c.target.ReadProcessLog(), "failpoint reached: "+step) {
-		c.t.Fatalf("%s ended with %v before it reached %s", c.target.Name, c.target.ExitState(), step)
+	if !strings.Contains(node.ReadProcessLog(), "failpoint reached: "+step) {
+		c.t.Fatalf("%s ended with %v before it reached %s", node.Name, node.ExitState(), step)
 	}
 }
 
@@ -106,7 +106,7 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 				lagging.Start()
 			}
 			// The acknowledgments are held most of the time, so the leader has an uncommitted tail.
-			c.waitForCrash(step, func() {
+			c.waitForCrash(c.target, step, func() {
 				for deadline := time.Now().Add(5 * time.Second); c.target.IsRunning() && time.Now().Before(deadline); {
 					c.cluster.Block(acknowledging, c.target)
 					time.Sleep(20 * time.Millisecond)
@@ -119,6 +119,26 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 			}
 			c.waitForSeals(acknowledging)
 			c.target.Start()
+			c.cluster.WaitUntilCaughtUp()
+		})
+	}
+	c.finishAndVerify()
+}
+
+// The failpoint is armed from the start, so the crash may interrupt the replay of the WAL, the catch-up or later work.
+func TestRestartedFollowerCrashesAtEachSegmentStep(t *testing.T) {
+	c := startCrashTest(t)
+	for _, step := range failpoint.Names {
+		if step == failpoint.ChunkSent || slices.Contains(receiverOnlySteps, step) {
+			continue
+		}
+		c.waitUntilTargetLeads()
+		follower := c.peers[0]
+		c.recordFault("follower "+follower.Name+" crashes at "+step, func() {
+			follower.Kill()
+			follower.StartExpectingExit("SENSORLOG_FAILPOINT=" + step)
+			c.waitForCrash(follower, step, func() {})
+			follower.Start()
 			c.cluster.WaitUntilCaughtUp()
 		})
 	}
@@ -138,7 +158,7 @@ func TestFollowerCrashesAtEachStepOfReplacingUncommittedEntries(t *testing.T) {
 			c.cluster.Heal()
 			c.waitForSeals(c.peers[0])
 			c.target.StartExpectingExit("SENSORLOG_FAILPOINT=" + step)
-			c.waitForCrash(step, func() {})
+			c.waitForCrash(c.target, step, func() {})
 			c.target.Start()
 			c.cluster.WaitUntilCaughtUp()
 		})
