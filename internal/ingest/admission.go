@@ -32,7 +32,7 @@ type flowControl struct {
 	// limitBytes is that of memory.Writes. Backfill and requests that wait for a shard share half of it.
 	limitBytes       int64
 	lowPriorityBytes atomic.Int64
-	window           *commitWindow
+	writeWindow      *writeWindow
 	shards           []shardLoad // By shard ID.
 	failedShardCount atomic.Int64
 	meanBodyBytes    atomic.Int64 // A moving average.
@@ -46,7 +46,7 @@ type stallReporter interface{ LoadStalls() replica.Stalls }
 func newFlowControl(config Config) *flowControl {
 	f := &flowControl{
 		engine: config.Engine, queue: config.Queue, memory: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Writes),
-		window: newCommitWindow(config.Queue.CoreCount()), shards: make([]shardLoad, config.ShardCount),
+		writeWindow: newWriteWindow(config.Queue.CoreCount()), shards: make([]shardLoad, config.ShardCount),
 	}
 	f.loadStalls = func() replica.Stalls { return replica.Stalls{} }
 	if reporter, isReporter := config.Engine.(stallReporter); isReporter {
@@ -60,12 +60,12 @@ func newFlowControl(config Config) *flowControl {
 	return f
 }
 
-// hasRoomForLiveWrite counts each shard only up to its share of the window, so that a few slow shards cannot fill it.
-// Stalled shards, however many, have a window of their own: see hasRoomInShard.
+// hasRoomForLiveWrite counts each shard only up to its share of the write window, so that a few slow shards cannot fill it.
+// Stalled shards, however many, have a write window of their own: see hasRoomInShard.
 func (f *flowControl) hasRoomForLiveWrite() bool {
 	stalls := f.loadStalls()
 	pendingBytes := f.engine.PendingWriteBytes() - stalls.PendingBytes
-	windowBytes := f.window.sizeBytes.Load()
+	windowBytes := f.writeWindow.sizeBytes.Load()
 	shareBytes := f.computeShardShare()
 	for index := 0; pendingBytes >= windowBytes && index < len(f.shards); index++ {
 		if !stalls.Includes(topology.ShardID(index)) {
@@ -77,7 +77,7 @@ func (f *flowControl) hasRoomForLiveWrite() bool {
 
 // hasRoomForBackfill lets one backfill request at a time proceed in any case, so that live writes cannot starve it.
 func (f *flowControl) hasRoomForBackfill() bool {
-	return f.backfillWriteCount.Load() == 0 || f.engine.PendingWriteBytes()-f.loadStalls().PendingBytes < f.window.backfillBytes.Load()
+	return f.backfillWriteCount.Load() == 0 || f.engine.PendingWriteBytes()-f.loadStalls().PendingBytes < f.writeWindow.backfillBytes.Load()
 }
 
 func rejectRequest(cause error) *Error {
@@ -125,33 +125,33 @@ func (r *reservation) setBackfill(isBackfill bool) error {
 }
 
 // admitParts releases the request's slot, and waits until parts may be submitted. After a success the caller calls endSubmission.
-func (b *batch) admitParts() error {
-	b.slot.Release()
-	if err := b.setBackfill(b.hasOnlyOldReadings()); err != nil {
+func (r *requestState) admitParts() error {
+	r.slot.Release()
+	if err := r.setBackfill(r.hasOnlyOldReadings()); err != nil {
 		return err
 	}
-	if err := b.waitForShards(); err != nil {
+	if err := r.waitForShards(); err != nil {
 		return err
 	}
-	if b.isBackfill {
-		if err := b.acquireSlot(); err != nil {
+	if r.isBackfill {
+		if err := r.acquireSlot(); err != nil {
 			return err
 		}
-		defer b.slot.Release()
+		defer r.slot.Release()
 	}
-	hasFailedShard := b.chargeShards()
+	hasFailedShard := r.chargeShards()
 	// A request for a failed shard may wait until its deadline, and must not hold the turn of all backfill.
-	b.holdsBackfillTurn = b.isBackfill && !hasFailedShard
-	if b.holdsBackfillTurn {
-		b.flow.backfillWriteCount.Add(1)
+	r.holdsBackfillTurn = r.isBackfill && !hasFailedShard
+	if r.holdsBackfillTurn {
+		r.flow.backfillWriteCount.Add(1)
 	}
 	return nil
 }
 
-func (b *batch) endSubmission() {
-	b.hasFinishedInTime = time.Now().Before(b.deadline)
-	if b.holdsBackfillTurn {
-		b.flow.backfillWriteCount.Add(-1)
+func (r *requestState) endSubmission() {
+	r.hasFinishedInTime = time.Now().Before(r.deadline)
+	if r.holdsBackfillTurn {
+		r.flow.backfillWriteCount.Add(-1)
 	}
-	b.releaseShards()
+	r.releaseShards()
 }

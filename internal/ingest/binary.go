@@ -41,21 +41,21 @@ type binaryPart struct {
 // an error nothing was written. The client has done the work of a parser and of the
 // source cache; this node validates the rows, and each leader checks their IDs.
 func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
-	err = w.handleRequest(Binary, request, func(b *batch, body []byte) error {
-		if !b.hasID || len(b.bucket) > 0 {
+	err = w.handleRequest(Binary, request, func(r *requestState, body []byte) error {
+		if !r.hasID || len(r.bucket) > 0 {
 			return newError(Invalid, "a binary request needs an Idempotency-Key, and names its buckets in its rows only")
 		}
-		if err := b.buildBinaryParts(body, findPartLimit(request)); err != nil {
+		if err := r.buildBinaryParts(body, findPartLimit(request)); err != nil {
 			return err
 		}
-		b.freeBuffer(body)
-		if err := b.chargeUnroutedRows(); err != nil {
+		r.freeBuffer(body)
+		if err := r.chargeUnroutedRows(); err != nil {
 			return err
 		}
-		if err := b.submitBinaryParts(); err != nil {
+		if err := r.submitBinaryParts(); err != nil {
 			return err
 		}
-		results = b.encodeBinaryResults()
+		results = r.encodeBinaryResults()
 		return nil
 	})
 	return results, err
@@ -68,8 +68,8 @@ func findPartLimit(request *Request) int {
 	return MaxAtomicBytes
 }
 
-func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
-	decoded := &b.binaryRequest
+func (r *requestState) buildBinaryParts(body []byte, partLimitBytes int) error {
+	decoded := &r.binaryRequest
 	defer func() {
 		clear(decoded.Parts)
 		decoded.UnroutedRows = nil
@@ -77,19 +77,19 @@ func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 	if err := binarywrite.DecodeRequest(decoded, body); err != nil {
 		return newError(Invalid, "%v", err)
 	}
-	if err := b.writer.checkClusterHash(decoded.ClusterHash); err != nil {
+	if err := r.writer.checkClusterHash(decoded.ClusterHash); err != nil {
 		return err
 	}
 	if len(decoded.Parts) == 0 {
-		return b.retainCanceledTurbines(decoded.UnroutedRows)
+		return r.retainCanceledTurbines(decoded.UnroutedRows)
 	}
-	b.key.MaxTimestamp = decoded.MaxTimestamp
-	b.setContent(Binary, 0, decoded.Fingerprint, nil)
-	commands, err := b.allocateBuffer(len(body) + len(decoded.Parts)*row.BatchHeaderBytes)
+	r.key.MaxTimestamp = decoded.MaxTimestamp
+	r.setContent(Binary, 0, decoded.Fingerprint, nil)
+	commands, err := r.allocateBuffer(len(body) + len(decoded.Parts)*row.BatchHeaderBytes)
 	if err != nil {
 		return err
 	}
-	unroutedRows, err := b.copyUnroutedRows(decoded)
+	unroutedRows, err := r.copyUnroutedRows(decoded)
 	if err != nil {
 		return err
 	}
@@ -98,38 +98,38 @@ func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d; send smaller batches",
 				len(part.Rows), part.Shard, partLimitBytes)
 		}
-		summary, err := b.validatePart(part)
+		summary, err := r.validatePart(part)
 		if err != nil {
 			return newError(Invalid, "shard %d: %v", part.Shard, err)
 		}
 		start := len(commands)
 		header := row.BatchHeader{
-			Key: part.DeriveBatchKey(b.key), HasID: true, HasNamedRows: summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch,
+			Key: part.DeriveBatchKey(r.key), HasID: true, HasNamedRows: summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch,
 			HasCompleteOmissions: true,
 		}
 		commands = row.AppendBatchHeader(commands, header)
 		var isRenamed bool
 		if summary.NamedRowCount > 0 {
-			commands, isRenamed = appendNormalizedRows(commands, part.Rows, b.writer.layout)
+			commands, isRenamed = appendNormalizedRows(commands, part.Rows, r.writer.layout)
 		} else {
 			commands = append(commands, part.Rows...)
 		}
-		b.binaryParts = append(b.binaryParts, binaryPart{
+		r.binaryParts = append(r.binaryParts, binaryPart{
 			Part: replica.Part{Shard: part.Shard, Command: slices.Clip(commands[start:]), NameChecksum: part.NameChecksum}, summary: summary,
 			route:     sharding.Route{Destination: part.Destination, Epoch: part.Epoch},
 			omissions: row.Omissions{Fingerprints: unroutedRows, RequiredFloor: math.MinInt64}, isRenamed: isRenamed,
 		})
-		b.requireNameChecksum(&b.binaryParts[len(b.binaryParts)-1])
+		r.requireNameChecksum(&r.binaryParts[len(r.binaryParts)-1])
 		if summary.RowCount == 0 {
-			b.prepareCancellation(&b.binaryParts[len(b.binaryParts)-1])
+			r.prepareCancellation(&r.binaryParts[len(r.binaryParts)-1])
 		}
-		b.readingCount += summary.ReadingCount
+		r.readingCount += summary.ReadingCount
 	}
-	return b.checkRoutes(decoded.Parts)
+	return r.checkRoutes(decoded.Parts)
 }
 
-func (b *batch) validatePart(part binarywrite.Part) (summary row.Summary, err error) {
-	config := &b.writer.config
+func (r *requestState) validatePart(part binarywrite.Part) (summary row.Summary, err error) {
+	config := &r.writer.config
 	if int64(part.Shard) >= int64(config.ShardCount) {
 		return summary, fmt.Errorf("the cluster has %d shards", config.ShardCount)
 	}
@@ -137,8 +137,8 @@ func (b *batch) validatePart(part binarywrite.Part) (summary row.Summary, err er
 	if err != nil {
 		return summary, err
 	}
-	if summary.Times.Max > b.key.MaxTimestamp {
-		return summary, fmt.Errorf("timestamp %d exceeds the stated maximum %d", summary.Times.Max, b.key.MaxTimestamp)
+	if summary.Times.Max > r.key.MaxTimestamp {
+		return summary, fmt.Errorf("timestamp %d exceeds the stated maximum %d", summary.Times.Max, r.key.MaxTimestamp)
 	}
 	for ordinal, rows := 0, part.Rows; summary.NamedRowCount > 0 && len(rows) > 0; ordinal++ {
 		var current row.Row
@@ -147,10 +147,10 @@ func (b *batch) validatePart(part binarywrite.Part) (summary row.Summary, err er
 			continue
 		}
 		key, _ := current.Names()
-		if b.writer.layout.FindKey(key) != (sharding.Key{}) {
+		if r.writer.layout.FindKey(key) != (sharding.Key{}) {
 			continue
 		}
-		if hashed := b.writer.layout.HashSource(key); hashed != part.Destination {
+		if hashed := r.writer.layout.HashSource(key); hashed != part.Destination {
 			return summary, fmt.Errorf("row %d belongs to shard %d", ordinal, hashed.Shard)
 		}
 	}
@@ -172,27 +172,27 @@ func (w *Writer) checkClusterHash(hash uint64) error {
 
 // checkRoutes marks the parts that are of another directory epoch, or have a named row of another destination.
 // Rows are never rerouted: the client's other requests for the same batch could reach the same shard.
-func (b *batch) checkRoutes(parts []binarywrite.Part) error {
+func (r *requestState) checkRoutes(parts []binarywrite.Part) error {
 	var demandIndexes, partIndexes, rowOrdinals []int
 	for index, part := range parts {
-		if b.binaryParts[index].summary.NamedRowCount > 0 && b.writer.layout.HasDirectory() {
-			b.addDemands(part.Rows, func(demandIndex, rowOrdinal int) {
+		if r.binaryParts[index].summary.NamedRowCount > 0 && r.writer.layout.HasDirectory() {
+			r.addDemands(part.Rows, func(demandIndex, rowOrdinal int) {
 				rowOrdinals = append(rowOrdinals, rowOrdinal)
 				demandIndexes = append(demandIndexes, demandIndex)
 				partIndexes = append(partIndexes, index)
 			})
 		}
 	}
-	routes, epoch, err := b.findRoutes()
+	routes, epoch, err := r.findRoutes()
 	if err != nil {
 		return err
 	}
-	reservedRoutes, err := b.findReservedRoutes(b.demands.ListDemands(), routes, epoch)
+	reservedRoutes, err := r.findReservedRoutes(r.demands.ListDemands(), routes, epoch)
 	if err != nil {
 		return err
 	}
 	for ordinal, index := range partIndexes {
-		part := &b.binaryParts[index]
+		part := &r.binaryParts[index]
 		route, isRefused := reservedRoutes[demandIndexes[ordinal]]
 		if isRefused {
 			part.RefusedRows = append(part.RefusedRows, rowOrdinals[ordinal])
@@ -200,50 +200,50 @@ func (b *batch) checkRoutes(parts []binarywrite.Part) error {
 			route = routes[demandIndexes[ordinal]]
 		}
 		if route.Destination != parts[index].Destination {
-			b.markStale(part)
+			r.markStale(part)
 		}
 	}
 	// A command raises its shard's directory epoch, so the client's word is not enough.
 	if slices.ContainsFunc(parts, func(part binarywrite.Part) bool { return sharding.DirectoryEpochOf(part.Epoch) > epoch }) {
-		b.slot.Release()
+		r.slot.Release()
 		// If the epoch rises, the routes above are of the old one. The client's next attempt then succeeds.
-		refreshed := b.writer.router.RefreshEpoch(b.deadline)
+		refreshed := r.writer.router.RefreshEpoch(r.deadline)
 		if len(routes) == 0 {
 			epoch = refreshed
 		}
 	}
 	for index, part := range parts {
 		// The marker of a refused turbine precedes the part. In an earlier shard epoch it would fail, and no result would state the new one.
-		lacksShardEpoch := len(b.binaryParts[index].RefusedRows) > 0 && part.Epoch < b.writer.router.LoadEpoch(part.Shard)
+		lacksShardEpoch := len(r.binaryParts[index].RefusedRows) > 0 && part.Epoch < r.writer.router.LoadEpoch(part.Shard)
 		if sharding.DirectoryEpochOf(part.Epoch) != epoch || lacksShardEpoch {
-			b.markStale(&b.binaryParts[index])
+			r.markStale(&r.binaryParts[index])
 		}
-		b.removeUnroutedRows(&b.binaryParts[index])
+		r.removeUnroutedRows(&r.binaryParts[index])
 	}
 	return nil
 }
 
 // removeUnroutedRows removes the RefusedRows that checkRoutes has set. The shard records them like those of the series limit.
-func (b *batch) removeUnroutedRows(part *binaryPart) {
+func (r *requestState) removeUnroutedRows(part *binaryPart) {
 	if !part.isFinished && len(part.RefusedRows) > 0 {
 		part.Outcome = replica.SeriesLimit
-		b.trimBinaryPart(part)
+		r.trimBinaryPart(part)
 		part.refusals[0].problem = directoryLimitProblem
 	}
 	part.RefusedRows = nil
 }
 
-func (b *batch) markStale(part *binaryPart) {
+func (r *requestState) markStale(part *binaryPart) {
 	part.Outcome = replica.StaleEpoch
-	part.Epoch = b.writer.router.LoadEpoch(part.Shard)
+	part.Epoch = r.writer.router.LoadEpoch(part.Shard)
 	part.Reason = "the routes are outdated"
 	part.isFinished = true
 }
 
 // ResolveRoutes answers a binarywrite.RoutesRequest with encoded binarywrite.Routes.
 func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
-	err = w.handleRequest(Binary, request, func(b *batch, body []byte) error {
-		if err := b.chargeBytes(int64(len(body)) * demandBytes / minEncodedDemandBytes); err != nil {
+	err = w.handleRequest(Binary, request, func(r *requestState, body []byte) error {
+		if err := r.chargeBytes(int64(len(body)) * demandBytes / minEncodedDemandBytes); err != nil {
 			return err
 		}
 		decoded, err := binarywrite.DecodeRoutesRequest(body)
@@ -256,13 +256,13 @@ func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
 		if !w.layout.HasDirectory() {
 			return newError(Invalid, "%v", directory.ErrNoDirectory)
 		}
-		b.slot.Release()
-		routes, epoch, err := w.router.ResolveRoutes(decoded.Demands, b.deadline)
+		r.slot.Release()
+		routes, epoch, err := w.router.ResolveRoutes(decoded.Demands, r.deadline)
 		if err != nil {
 			return newError(Rejected, "a new turbine has no shard yet: %v", err)
 		}
 		// The client sends a refused turbine's rows to its reserved destination, where checkRoutes refuses them.
-		reservedRoutes, err := b.findReservedRoutes(decoded.Demands, routes, epoch)
+		reservedRoutes, err := r.findReservedRoutes(decoded.Demands, routes, epoch)
 		if err != nil {
 			return err
 		}

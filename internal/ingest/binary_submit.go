@@ -24,7 +24,7 @@ type refusal struct {
 }
 
 // copyUnroutedRows returns the omissions of every part of request, in memory that outlasts the body.
-func (b *batch) copyUnroutedRows(request *binarywrite.Request) (row.Fingerprints, error) {
+func (r *requestState) copyUnroutedRows(request *binarywrite.Request) (row.Fingerprints, error) {
 	if len(request.UnroutedRows) == 0 {
 		return nil, nil
 	}
@@ -35,62 +35,62 @@ func (b *batch) copyUnroutedRows(request *binarywrite.Request) (row.Fingerprints
 }
 
 // chargeUnroutedRows accounts for the copy of each command that appendOmissions makes. The body must have been freed.
-func (b *batch) chargeUnroutedRows() error {
+func (r *requestState) chargeUnroutedRows() error {
 	var copiedBytes int64
-	for index := range b.binaryParts {
-		if part := &b.binaryParts[index]; len(part.omissions.Fingerprints) > 0 {
+	for index := range r.binaryParts {
+		if part := &r.binaryParts[index]; len(part.omissions.Fingerprints) > 0 {
 			copiedBytes += int64(len(part.Command) + len(part.omissions.Fingerprints))
 		}
 	}
-	if b.usedBytes+copiedBytes > b.computeRequestLimit() { // The batch fits once the directory has room.
+	if r.usedBytes+copiedBytes > r.computeRequestLimit() { // The batch fits once the directory has room.
 		return errUnroutedOmissions
 	}
-	return b.chargeBytes(copiedBytes)
+	return r.chargeBytes(copiedBytes)
 }
 
 // submitBinaryParts gives every part its outcome. It submits about MaxAtomicBytes at a time.
-func (b *batch) submitBinaryParts() error {
-	for index := range b.binaryParts {
-		b.removeExpiredRows(&b.binaryParts[index])
+func (r *requestState) submitBinaryParts() error {
+	for index := range r.binaryParts {
+		r.removeExpiredRows(&r.binaryParts[index])
 	}
 	for isFirst := true; ; isFirst = false {
-		b.parts = b.parts[:0]
+		r.parts = r.parts[:0]
 		sizeBytes := 0
-		for index := range b.binaryParts {
-			part := &b.binaryParts[index]
+		for index := range r.binaryParts {
+			part := &r.binaryParts[index]
 			if !part.isFinished && part.needsNames {
 				part.rejectTemporarily("a part with refused numbered rows needs names")
 			}
 			if !part.isFinished && sizeBytes < MaxAtomicBytes {
-				b.parts = append(b.parts, replica.Part{Shard: part.Shard, Command: part.Command, NameChecksum: part.NameChecksum})
+				r.parts = append(r.parts, replica.Part{Shard: part.Shard, Command: part.Command, NameChecksum: part.NameChecksum})
 				sizeBytes += len(part.Command)
-				appendOmissions(&b.parts[len(b.parts)-1], part.omissions)
+				appendOmissions(&r.parts[len(r.parts)-1], part.omissions)
 			}
 		}
-		if len(b.parts) == 0 {
+		if len(r.parts) == 0 {
 			return nil
 		}
-		err := b.retainTurbines()
+		err := r.retainTurbines()
 		if err == nil {
-			err = b.admitParts()
+			err = r.admitParts()
 		}
 		if err != nil && isFirst {
 			return err
 		}
 		if err == nil {
-			b.writeParts(b.parts)
-			b.endSubmission()
+			r.writeParts(r.parts)
+			r.endSubmission()
 		}
-		detachOmissions(b.parts)
-		b.collectBinaryOutcomes(err)
+		detachOmissions(r.parts)
+		r.collectBinaryOutcomes(err)
 	}
 }
 
-// collectBinaryOutcomes moves b.parts back to the first unfinished elements of b.binaryParts. admissionErr means that they were not submitted.
-func (b *batch) collectBinaryOutcomes(admissionErr error) {
-	submitted := b.parts
+// collectBinaryOutcomes moves r.parts back to the first unfinished elements of r.binaryParts. admissionErr means that they were not submitted.
+func (r *requestState) collectBinaryOutcomes(admissionErr error) {
+	submitted := r.parts
 	for index := 0; len(submitted) > 0; index++ {
-		part := &b.binaryParts[index]
+		part := &r.binaryParts[index]
 		if part.isFinished {
 			continue
 		}
@@ -109,10 +109,10 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 		case part.Outcome == replica.Committed:
 			part.removeStoredRefusals()
 		case part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired:
-		case time.Now().After(b.deadline):
+		case time.Now().After(r.deadline):
 			part.rejectTemporarily("the request timed out")
 		case len(part.RefusedRows) > 0:
-			b.trimBinaryPart(part)
+			r.trimBinaryPart(part)
 			part.isFinished = false // A part without rows records the refusal.
 		default:
 			part.rejectTemporarily(part.Reason)
@@ -121,28 +121,28 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 }
 
 // trimBinaryPart is removeRows for a part that is then submitted to record the refusal.
-func (b *batch) trimBinaryPart(part *binaryPart) {
+func (r *requestState) trimBinaryPart(part *binaryPart) {
 	slices.Sort(part.RefusedRows)
 	for ordinal, rows := 0, part.Command[row.BatchHeaderBytes:]; part.Outcome == replica.SeriesLimit && len(rows) > 0; ordinal++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		if _, isRefused := slices.BinarySearch(part.RefusedRows, ordinal); isRefused {
-			b.addRefusedRow(current, part.route)
+			r.addRefusedRow(current, part.route)
 		}
 	}
 	part.removeRows()
 }
 
 // removeExpiredRows applies this node's retention floor.
-func (b *batch) removeExpiredRows(part *binaryPart) {
-	if part.isFinished || part.summary.Times.Min >= b.retentionFloor {
+func (r *requestState) removeExpiredRows(part *binaryPart) {
+	if part.isFinished || part.summary.Times.Min >= r.retentionFloor {
 		return
 	}
 	part.Outcome = replica.Expired
 	for ordinal, rows := 0, part.Command[row.BatchHeaderBytes:]; len(rows) > 0; ordinal++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		if current.Timestamp() < b.retentionFloor {
+		if current.Timestamp() < r.retentionFloor {
 			part.RefusedRows = append(part.RefusedRows, ordinal)
 		}
 	}
@@ -153,7 +153,7 @@ func (b *batch) removeExpiredRows(part *binaryPart) {
 }
 
 // prepareCancellation makes a part that has arrived without rows cancel its batch ID.
-func (b *batch) prepareCancellation(part *binaryPart) {
+func (r *requestState) prepareCancellation(part *binaryPart) {
 	part.omissions.Fingerprints = binary.LittleEndian.AppendUint64(nil, row.CancellationFingerprint)
 }
 
@@ -250,22 +250,22 @@ var binaryOutcomes = [...]binarywrite.Outcome{
 }
 
 // encodeBinaryResults also leaves in readingCount only the readings of the parts that it acknowledges.
-func (b *batch) encodeBinaryResults() []byte {
-	encoded := binarywrite.BeginResults(make([]byte, 0, 8+5*len(b.binaryParts)), len(b.binaryParts))
-	for index := range b.binaryParts {
-		part := &b.binaryParts[index]
+func (r *requestState) encodeBinaryResults() []byte {
+	encoded := binarywrite.BeginResults(make([]byte, 0, 8+5*len(r.binaryParts)), len(r.binaryParts))
+	for index := range r.binaryParts {
+		part := &r.binaryParts[index]
 		var result binarywrite.Result
 		switch {
 		case part.isCanceled():
 			result = binarywrite.Result{Outcome: binarywrite.Canceled, Epoch: part.Epoch}
 		case len(part.refusals) > 0 && part.Outcome == replica.Committed:
-			result = b.reportRefusals(part)
+			result = r.reportRefusals(part)
 		default:
 			result = binarywrite.Result{Outcome: binaryOutcomes[part.Outcome], Epoch: part.Epoch, Reason: part.Reason, Resolution: part.Resolution}
 		}
-		b.restrictIDs(part, &result)
+		r.restrictIDs(part, &result)
 		if result.Outcome != binarywrite.Committed {
-			b.readingCount -= part.summary.ReadingCount
+			r.readingCount -= part.summary.ReadingCount
 		}
 		encoded = binarywrite.AppendResult(encoded, &result)
 	}
@@ -274,7 +274,7 @@ func (b *batch) encodeBinaryResults() []byte {
 
 // reportRefusals returns the result of a part that has committed without some rows, or has none left. A result has one
 // reason. So a shard that has recorded the omissions reports one refusal, and the next when the client sends the rest.
-func (b *batch) reportRefusals(part *binaryPart) binarywrite.Result {
+func (r *requestState) reportRefusals(part *binaryPart) binarywrite.Result {
 	result := binarywrite.Result{Outcome: binarywrite.RowsRefused, Epoch: part.Epoch}
 	refusals := part.refusals
 	if part.Outcome == replica.Committed {
@@ -288,7 +288,7 @@ func (b *batch) reportRefusals(part *binaryPart) binarywrite.Result {
 		reasons = append(reasons, refused.problem.err.Error())
 		result.RefusedRows = append(result.RefusedRows, refused.ordinals...)
 		for _, ordinal := range refused.ordinals {
-			b.rejectLine(ordinal+1, refused.problem, nil)
+			r.rejectLine(ordinal+1, refused.problem, nil)
 		}
 	}
 	result.Reason = strings.Join(slices.Compact(reasons), "; or ")

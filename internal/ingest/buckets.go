@@ -16,28 +16,28 @@ func hasSameDestination(layout sharding.Layout, first, second []byte) bool {
 
 // parseIdentifiedRows is parseRows for a batch with an ID. It returns the bucket name for the batch's fingerprint: sentBucket,
 // so that an attempt through any release is recognized, unless a row belongs to another shard under that name.
-func (b *batch) parseIdentifiedRows(sentBucket string, body []byte, parse func() error) (fingerprintBucket []byte, err error) {
-	if sentBucket == string(b.bucket) || sentBucket == row.DefaultBucket {
-		return b.bucket, b.parseRows(body, parse)
+func (r *requestState) parseIdentifiedRows(sentBucket string, body []byte, parse func() error) (fingerprintBucket []byte, err error) {
+	if sentBucket == string(r.bucket) || sentBucket == row.DefaultBucket {
+		return r.bucket, r.parseRows(body, parse)
 	}
-	cache := b.cache
-	b.cache = emptySourceCache // Only a named row has its source key.
-	err = b.parseRows(body, parse)
-	b.cache = cache
+	cache := r.cache
+	r.cache = emptySourceCache // Only a named row has its source key.
+	err = r.parseRows(body, parse)
+	r.cache = cache
 	if err != nil {
 		return nil, err
 	}
 	sent, keepsDestinations := []byte(sentBucket), true
 	var sentKey []byte
-	b.visitStagedRows(func(_ *rowRecord, encoded []byte) {
+	r.visitStagedRows(func(_ *rowRecord, encoded []byte) {
 		key, _ := row.Row(encoded).Names()
 		sentKey = row.AppendKeyWithBucket(sentKey[:0], key, sent)
-		keepsDestinations = keepsDestinations && hasSameDestination(b.writer.layout, key, sentKey)
+		keepsDestinations = keepsDestinations && hasSameDestination(r.writer.layout, key, sentKey)
 	})
 	if keepsDestinations {
 		return sent, nil
 	}
-	return b.bucket, nil
+	return r.bucket, nil
 }
 
 // appendNormalizedRows appends the valid rows of a binary request, with the buckets of the named ones normalized. The result

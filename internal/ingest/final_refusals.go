@@ -13,7 +13,7 @@ import (
 var directoryLimitProblem = lineProblem{cause: causeDirectoryLimit, err: sharding.ErrDirectoryFull}
 
 // findReservedRoutes returns the routes that record the refusals of the demands whose element of routes, of epoch, has no shard.
-func (b *batch) findReservedRoutes(demands []sharding.Demand, routes []sharding.Route, epoch sharding.DirectoryEpoch) (byDemandIndex map[int]sharding.Route, err error) {
+func (r *requestState) findReservedRoutes(demands []sharding.Demand, routes []sharding.Route, epoch sharding.DirectoryEpoch) (byDemandIndex map[int]sharding.Route, err error) {
 	var indexes []int
 	var names []sharding.NameHash
 	for index, route := range routes {
@@ -25,7 +25,7 @@ func (b *batch) findReservedRoutes(demands []sharding.Demand, routes []sharding.
 	if len(names) == 0 {
 		return nil, nil
 	}
-	reserved, reservedEpoch, err := b.writer.router.LookUpTurbines(names, b.deadline)
+	reserved, reservedEpoch, err := r.writer.router.LookUpTurbines(names, r.deadline)
 	if err != nil {
 		return nil, rejectRequest(err)
 	}
@@ -43,37 +43,37 @@ func (b *batch) findReservedRoutes(demands []sharding.Demand, routes []sharding.
 }
 
 // addRefusedTurbine makes the next retainTurbines cover the turbine with name.
-func (b *batch) addRefusedTurbine(name sharding.NameHash, route sharding.Route) {
-	if b.refusedTurbines == nil {
-		b.refusedTurbines = directory.TurbineRoutes{}
+func (r *requestState) addRefusedTurbine(name sharding.NameHash, route sharding.Route) {
+	if r.refusedTurbines == nil {
+		r.refusedTurbines = directory.TurbineRoutes{}
 	}
-	b.refusedTurbines[name] = route
+	r.refusedTurbines[name] = route
 }
 
 // addRefusedRow is addRefusedTurbine for a named row, whose source may have no turbine.
-func (b *batch) addRefusedRow(named row.Row, route sharding.Route) {
+func (r *requestState) addRefusedRow(named row.Row, route sharding.Route) {
 	sourceKey, _ := named.Names()
-	if key := b.writer.layout.FindKey(sourceKey); key != (sharding.Key{}) && b.hasID {
-		b.addRefusedTurbine(key.NameTurbine(), route)
+	if key := r.writer.layout.FindKey(sourceKey); key != (sharding.Key{}) && r.hasID {
+		r.addRefusedTurbine(key.NameTurbine(), route)
 	}
 }
 
 // retainTurbines must succeed before a part that records a refusal is submitted.
-func (b *batch) retainTurbines() error {
-	if len(b.refusedTurbines) == 0 {
+func (r *requestState) retainTurbines() error {
+	if len(r.refusedTurbines) == 0 {
 		return nil
 	}
-	b.slot.Release()
-	if err := b.writer.router.RetainTurbines(b.refusedTurbines, b.deadline); err != nil {
+	r.slot.Release()
+	if err := r.writer.router.RetainTurbines(r.refusedTurbines, r.deadline); err != nil {
 		return newError(Rejected, "cannot record the refused rows: %v", err)
 	}
-	b.refusedTurbines = nil
+	r.refusedTurbines = nil
 	return nil
 }
 
 // retainCanceledTurbines handles the turbine names that a client sends before it cancels a batch ID.
-func (b *batch) retainCanceledTurbines(encodedNames row.Fingerprints) error {
-	if encodedNames.Len() == 0 || !b.writer.layout.HasDirectory() || !b.hasID {
+func (r *requestState) retainCanceledTurbines(encodedNames row.Fingerprints) error {
+	if encodedNames.Len() == 0 || !r.writer.layout.HasDirectory() || !r.hasID {
 		return nil
 	}
 	if encodedNames.Len() > binarywrite.MaxCanceledTurbines {
@@ -86,15 +86,15 @@ func (b *batch) retainCanceledTurbines(encodedNames row.Fingerprints) error {
 			return newError(Invalid, "turbine name %d is 0, expected at least 1", index)
 		}
 	}
-	b.slot.Release()
-	routes, _, err := b.writer.router.LookUpTurbines(names, b.deadline)
+	r.slot.Release()
+	routes, _, err := r.writer.router.LookUpTurbines(names, r.deadline)
 	if err != nil {
 		return rejectRequest(err)
 	}
 	for index, route := range routes {
 		if route.Shard != sharding.NoShard { // Otherwise a rebuild has freed it, and the cancellation gets StaleEpoch.
-			b.addRefusedTurbine(names[index], route)
+			r.addRefusedTurbine(names[index], route)
 		}
 	}
-	return b.retainTurbines()
+	return r.retainTurbines()
 }

@@ -15,48 +15,48 @@ const (
 	joinBytesPerRow = 48
 )
 
-// joinParts replaces the commands of b.parts with joined ones, where that saves a quarter of the rows.
-func (b *batch) joinParts() {
-	if 2*b.fragmentCount < len(b.records) {
+// joinParts replaces the commands of r.parts with joined ones, where that saves a quarter of the rows.
+func (r *requestState) joinParts() {
+	if 2*r.fragmentCount < len(r.records) {
 		return
 	}
-	for index := range b.parts {
-		part := &b.parts[index]
-		state := b.findState(part)
+	for index := range r.parts {
+		part := &r.parts[index]
+		state := r.findState(part)
 		if state.namedRowCount == 0 && state.rowCount > 1 {
-			b.joinPart(part, state)
+			r.joinPart(part, state)
 		}
 	}
 }
 
-func (b *batch) joinPart(part *replica.Part, state *destinationState) {
+func (r *requestState) joinPart(part *replica.Part, state *destinationState) {
 	// Joining is optional, so it takes no memory that requests could need.
-	if !b.hasSpareMemory(joinBytesPerRow*state.rowCount + 2*len(part.Command)) {
+	if !r.hasSpareMemory(joinBytesPerRow*state.rowCount + 2*len(part.Command)) {
 		return
 	}
 	header, rows, _ := row.ParseBatch(part.Command) // splitRows has written the header.
-	if 4*b.joiner.GroupRows(rows, state.rowCount) > 3*state.rowCount {
+	if 4*r.joiner.GroupRows(rows, state.rowCount) > 3*state.rowCount {
 		return
 	}
-	joined, err := b.allocateBuffer(len(part.Command) + row.MaxNumberBytes)
+	joined, err := r.allocateBuffer(len(part.Command) + row.MaxNumberBytes)
 	if err != nil {
 		return
 	}
 	header.IsJoined = true
 	state.unjoinedCommand = part.Command
-	part.Command = b.joiner.AppendRows(row.AppendBatchHeader(joined, header), rows)
+	part.Command = r.joiner.AppendRows(row.AppendBatchHeader(joined, header), rows)
 }
 
 // restoreLines gives part its command from before joinParts, and reports whether it was joined.
-func (b *batch) restoreLines(part *replica.Part) (wasJoined bool) {
-	if b.fragmentCount == 0 {
+func (r *requestState) restoreLines(part *replica.Part) (wasJoined bool) {
+	if r.fragmentCount == 0 {
 		return false
 	}
-	state := b.findState(part)
+	state := r.findState(part)
 	if state.unjoinedCommand == nil {
 		return false
 	}
-	b.freeBuffer(part.Command)
+	r.freeBuffer(part.Command)
 	part.Command = state.unjoinedCommand
 	state.unjoinedCommand = nil
 	return true

@@ -27,72 +27,72 @@ type resolvedRow struct {
 }
 
 // learnResolutions caches the IDs that the committed named rows of parts received.
-func (b *batch) learnResolutions(parts []replica.Part) {
-	if len(b.namedHashes) == b.numberedRowCount {
+func (r *requestState) learnResolutions(parts []replica.Part) {
+	if len(r.namedHashes) == r.numberedRowCount {
 		return
 	}
-	b.beginLearning()
+	r.beginLearning()
 	for index := range parts {
 		part := &parts[index]
 		if part.Outcome != replica.Committed || len(part.Resolution) == 0 {
 			continue
 		}
-		start := len(b.resolvedRows)
-		isConsistent := b.appendResolvedRows(part)
+		start := len(r.resolvedRows)
+		isConsistent := r.appendResolvedRows(part)
 		if isConsistent {
-			groupBySpelling(b.resolvedRows[start:], b.resolvedGroups)
+			groupBySpelling(r.resolvedRows[start:], r.resolvedGroups)
 		}
 	}
-	b.finishLearning()
+	r.finishLearning()
 }
 
 // beginLearning prepares for calls of addResolvedRow. resolvedRows does not grow, so the groups that refer to it stay valid.
-func (b *batch) beginLearning() {
-	count := len(b.namedHashes)
-	b.resolvedRows = slices.Grow(b.resolvedRows[:0], count)
-	b.resolvedGroups = slices.Grow(b.resolvedGroups[:0], count)[:count]
-	b.resolvedIndexes = slices.Grow(b.resolvedIndexes[:0], b.readingCount)
+func (r *requestState) beginLearning() {
+	count := len(r.namedHashes)
+	r.resolvedRows = slices.Grow(r.resolvedRows[:0], count)
+	r.resolvedGroups = slices.Grow(r.resolvedGroups[:0], count)[:count]
+	r.resolvedIndexes = slices.Grow(r.resolvedIndexes[:0], r.readingCount)
 }
 
-func (b *batch) addResolvedRow(record *rowRecord, state *destinationState, source row.SourceID, named row.Row, indexes []row.FieldIndex) *resolvedRow {
+func (r *requestState) addResolvedRow(record *rowRecord, state *destinationState, source row.SourceID, named row.Row, indexes []row.FieldIndex) *resolvedRow {
 	key, names := named.Names()
-	b.resolvedRows = append(b.resolvedRows, resolvedRow{
-		hashIndex: record.hashIndex, hash: b.namedHashes[record.hashIndex], source: source, destination: state.Destination, epoch: state.epoch,
+	r.resolvedRows = append(r.resolvedRows, resolvedRow{
+		hashIndex: record.hashIndex, hash: r.namedHashes[record.hashIndex], source: source, destination: state.Destination, epoch: state.epoch,
 		key: key, names: names, indexes: indexes,
 	})
-	return &b.resolvedRows[len(b.resolvedRows)-1]
+	return &r.resolvedRows[len(r.resolvedRows)-1]
 }
 
 // finishLearning caches the IDs in resolvedGroups.
-func (b *batch) finishLearning() {
-	isExpired := b.cache.learnGroups(b.resolvedGroups, time.Now())
+func (r *requestState) finishLearning() {
+	isExpired := r.cache.learnGroups(r.resolvedGroups, time.Now())
 	if isExpired {
-		b.replaceCache()
+		r.replaceCache()
 	}
-	b.writer.chargeSourceCache()
-	clear(b.resolvedRows)
-	clear(b.resolvedGroups)
+	r.writer.chargeSourceCache()
+	clear(r.resolvedRows)
+	clear(r.resolvedGroups)
 }
 
 // appendResolvedRows pairs the named rows of part with its resolution, and reports whether they agree in shape.
-func (b *batch) appendResolvedRows(part *replica.Part) bool {
+func (r *requestState) appendResolvedRows(part *replica.Part) bool {
 	rows := part.Command[row.BatchHeaderBytes:]
 	resolution := part.Resolution
-	state := b.findState(part)
-	for next := state.firstRecord; len(rows) > 0; next = b.records[next].next {
+	state := r.findState(part)
+	for next := state.firstRecord; len(rows) > 0; next = r.records[next].next {
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		if !current.Named() {
 			continue
 		}
-		record := &b.records[next]
-		start := len(b.resolvedIndexes)
-		source, indexes, rest, err := row.NextResolution(resolution, b.resolvedIndexes)
+		record := &r.records[next]
+		start := len(r.resolvedIndexes)
+		source, indexes, rest, err := row.NextResolution(resolution, r.resolvedIndexes)
 		if err != nil || len(indexes)-start != int(record.readingCount) {
 			return false
 		}
-		b.addResolvedRow(record, state, source, current, indexes[start:])
-		b.resolvedIndexes = indexes
+		r.addResolvedRow(record, state, source, current, indexes[start:])
+		r.resolvedIndexes = indexes
 		resolution = rest
 	}
 	return len(resolution) == 0

@@ -12,7 +12,7 @@ import (
 // field names are cached becomes a numbered row in parseCachedLine. Any other line,
 // and so every invalid one, goes through parseNamedLine.
 type lineParser struct {
-	batch     *batch
+	request   *requestState
 	text      paddedText
 	namespace namespace
 	precision time.Duration
@@ -38,13 +38,13 @@ type lineParser struct {
 
 var byteOrderMark = []byte("\xef\xbb\xbf")
 
-// lookahead is a line that is yet to be parsed. batch.lookup has its source, at the same index.
+// lookahead is a line that is yet to be parsed. requestState.lookup has its source, at the same index.
 type lookahead struct{ start, prefixEnd int }
 
 // lookaheadBytes limits one round of lookups, so that its text is still cached when it is parsed.
 const lookaheadBytes = 64 << 10
 
-// parseLines adds every line of text to the batch, as a row or as a rejection.
+// parseLines adds every line of text to the request, as a row or as a rejection.
 func (p *lineParser) parseLines(text paddedText) error {
 	p.text = text
 	p.scan.text = text
@@ -56,7 +56,7 @@ func (p *lineParser) parseLines(text paddedText) error {
 			if p.lookaheads[index].start < position { // It was in a string.
 				continue
 			}
-			if err := p.batch.checkProgress(position); err != nil {
+			if err := p.request.checkProgress(position); err != nil {
 				return err
 			}
 			p.stringLineCount = 0
@@ -80,19 +80,19 @@ func (p *lineParser) dropReferences() {
 // lookUpSources looks up the text after position and after the next newlines.
 func (p *lineParser) lookUpSources(position int) (count int) {
 	text := p.text
-	lookup := &p.batch.lookup
+	lookup := &p.request.lookup
 	count, _ = text.findLines(&p.lookaheads, position, min(position+lookaheadBytes, len(text)))
 	var previousPrefix []byte
 	for index, next := range p.lookaheads[:count] {
 		prefix := text[next.start:next.prefixEnd]
-		if index > 0 && len(prefix) == len(previousPrefix) && p.batch.fragmentCount > 0 && bytes.Equal(prefix, previousPrefix) {
+		if index > 0 && len(prefix) == len(previousPrefix) && p.request.fragmentCount > 0 && bytes.Equal(prefix, previousPrefix) {
 			lookup.hashes[index] = lookup.hashes[index-1]
 			continue
 		}
 		lookup.hashes[index] = p.namespace.hashSource(prefix)
 		previousPrefix = prefix
 	}
-	p.batch.findSources(count)
+	p.request.findSources(count)
 	prefetchLayouts(lookup.sources[:count])
 	return count
 }
@@ -101,7 +101,7 @@ func (p *lineParser) lookUpSources(position int) (count int) {
 func (p *lineParser) parseUncachedLine(index int) int {
 	text := p.text
 	start := p.lookaheads[index].start
-	hash := p.batch.lookup.hashes[index]
+	hash := p.request.lookup.hashes[index]
 	p.stringLineCount = 0
 	if newline, isIgnored := text.skipIgnoredLine(start); isIgnored {
 		return newline
@@ -110,7 +110,7 @@ func (p *lineParser) parseUncachedLine(index int) int {
 	if problem.cause != causeNone {
 		newline = p.skipInvalidLine(start)
 		p.stringLineCount = bytes.Count(text[start:newline], []byte{'\n'})
-		p.batch.rejectLine(p.line, problem, text[start:newline])
+		p.request.rejectLine(p.line, problem, text[start:newline])
 	}
 	return newline
 }
@@ -123,19 +123,19 @@ func (t paddedText) skipIgnoredLine(start int) (newline int, isIgnored bool) {
 	return t.findLineEnd(start)
 }
 
-// parseCachedLine appends a numbered row. It adds nothing to the batch and reports
+// parseCachedLine appends a numbered row. It adds nothing to the request and reports
 // false if the source or a field name is not cached, or the line is invalid.
 func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
-	source := &p.batch.lookup.sources[index]
+	source := &p.request.lookup.sources[index]
 	known := source.layout
 	prefixEnd := p.lookaheads[index].prefixEnd
 	if known == nil || p.text.byteAt(prefixEnd) != ' ' {
 		return 0, false
 	}
 	scan := &p.scan
-	rows := p.batch.rows
+	rows := p.request.rows
 	// The previous line predicts the first field, for gateways that send one per line.
-	hash := p.batch.lookup.hashes[index].Lo
+	hash := p.request.lookup.hashes[index].Lo
 	if hash != p.previousHash || scan.slot >= len(known.indexes) {
 		p.previousHash = hash
 		scan.slot = 0
@@ -163,10 +163,10 @@ func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
 		return 0, false
 	}
 	if scan.fieldCount <= maxFragmentFields && 2*scan.fieldCount <= len(known.indexes) {
-		p.batch.fragmentCount++
+		p.request.fragmentCount++
 	}
 	row.PutHeader(scan.output[len(rows):], source.id, timestamp)
-	p.batch.addNumberedRow(scan.output, source, p.line, scan.fieldCount)
+	p.request.addNumberedRow(scan.output, source, p.line, scan.fieldCount)
 	return newline, true
 }
 
@@ -220,10 +220,10 @@ func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, p
 	}
 	position := text.skipSpaces(valueEnd)
 	if newline, ok := text.findLineEnd(position); ok {
-		if p.batch.hasID {
+		if p.request.hasID {
 			return 0, 0, &lineProblem{cause: causeMissingTimestamp, err: errMissingTimestamp}
 		}
-		return p.defaultTimestamp, newline, p.batch.checkTimestamp(p.defaultTimestamp)
+		return p.defaultTimestamp, newline, p.request.checkTimestamp(p.defaultTimestamp)
 	}
 	if position == valueEnd {
 		return 0, 0, &lineProblem{cause: causeSyntax, err: errAfterValue}
@@ -236,7 +236,7 @@ func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, p
 	if err != nil {
 		return 0, 0, &lineProblem{cause: causeTimestamp, err: err}
 	}
-	problem = p.batch.checkTimestamp(timestamp)
+	problem = p.request.checkTimestamp(timestamp)
 	if size := newline + 1 - valueEnd; problem == nil && size <= paddingBytes {
 		p.previousEnd = text.stringAt(valueEnd, size)
 		p.previousTimestamp = timestamp

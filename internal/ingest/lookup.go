@@ -15,7 +15,7 @@ const (
 
 // foundSource is what a line needs to become a numbered row.
 type foundSource struct {
-	layout           *layout // Nil if the source is not cached, or not valid in this batch.
+	layout           *layout // Nil if the source is not cached, or not valid in this request.
 	id               row.SourceID
 	destinationIndex destinationIndex
 	keyHash          uint64
@@ -31,9 +31,9 @@ type sourceLookup struct {
 }
 
 // findSources looks up the first count hashes.
-func (b *batch) findSources(count int) {
-	l := &b.lookup
-	cache := b.cache
+func (r *requestState) findSources(count int) {
+	l := &r.lookup
+	cache := r.cache
 	if l.mispredictionCount > maxSerialLookups {
 		cache.prefetchEntries(l.hashes[:count])
 	}
@@ -68,7 +68,7 @@ func (b *batch) findSources(count int) {
 		}
 		if location != previousLocation || destination == noDestination {
 			previousLocation = location
-			destination = b.useLocation(location)
+			destination = r.useLocation(location)
 		}
 		if destination != noDestination {
 			*source = foundSource{layout: layouts[uint32(target)].Load(), id: row.SourceID(target >> 32), destinationIndex: destination, keyHash: entry.keyHash}
@@ -76,11 +76,11 @@ func (b *batch) findSources(count int) {
 	}
 }
 
-// useLocation returns the destination of a cacheEntry.location, or noDestination if the batch has another epoch for it.
-func (b *batch) useLocation(location uint64) destinationIndex {
+// useLocation returns the destination of a cacheEntry.location, or noDestination if the request has another epoch for it.
+func (r *requestState) useLocation(location uint64) destinationIndex {
 	destination, epoch := decodeLocation(location)
-	index := b.useDestination(destination)
-	if b.destinations[index].epoch != epoch {
+	index := r.useDestination(destination)
+	if r.destinations[index].epoch != epoch {
 		return noDestination
 	}
 	return index

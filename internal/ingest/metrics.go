@@ -62,7 +62,7 @@ func newMetrics(writer *Writer) *metrics {
 	}, func() float64 { return float64(writer.cache.Load().usedBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sensorlog_ingest_window_bytes", Help: "Bytes of rows that may wait for their commit before requests queue.",
-	}, func() float64 { return float64(writer.flow.window.sizeBytes.Load()) })
+	}, func() float64 { return float64(writer.flow.writeWindow.sizeBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sensorlog_ingest_queued_requests", Help: "Write requests that wait for admission.",
 	}, func() float64 {
@@ -74,16 +74,16 @@ func newMetrics(writer *Writer) *metrics {
 }
 
 // countWritten accounts for a batch whose valid lines are persisted.
-func (m *metrics) countWritten(protocol Protocol, b *batch) {
-	m.readings[protocol].Add(float64(b.readingCount))
-	if len(b.namedHashes) > 0 {
-		m.namedRows.Add(float64(len(b.namedHashes) - b.numberedRowCount))
-		m.lookedUpRows.Add(float64(b.numberedRowCount))
+func (m *metrics) countWritten(protocol Protocol, r *requestState) {
+	m.readings[protocol].Add(float64(r.readingCount))
+	if len(r.namedHashes) > 0 {
+		m.namedRows.Add(float64(len(r.namedHashes) - r.numberedRowCount))
+		m.lookedUpRows.Add(float64(r.numberedRowCount))
 	}
-	if b.isBackfill {
-		m.backfill.Add(float64(b.readingCount))
+	if r.isBackfill {
+		m.backfill.Add(float64(r.readingCount))
 	}
-	for current, count := range b.countByCause {
+	for current, count := range r.countByCause {
 		if count > 0 {
 			m.rejectedLines[current].Add(float64(count))
 		}

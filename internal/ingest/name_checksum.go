@@ -52,31 +52,31 @@ func (l *layout) findFieldSlot(field row.FieldIndex) int {
 }
 
 // addNumberedRow is addRow for a numbered row of source.
-func (b *batch) addNumberedRow(extended []byte, source *foundSource, line, readingCount int) {
-	checksum := source.checksumRow(extended[len(b.rows):])
-	b.addRow(extended, source.destinationIndex, line, readingCount)
-	b.records[len(b.records)-1].nameChecksum = checksum
+func (r *requestState) addNumberedRow(extended []byte, source *foundSource, line, readingCount int) {
+	checksum := source.checksumRow(extended[len(r.rows):])
+	r.addRow(extended, source.destinationIndex, line, readingCount)
+	r.records[len(r.records)-1].nameChecksum = checksum
 }
 
 // setNameChecksums gives each part the checksum of the numbered rows that it has now.
-func (b *batch) setNameChecksums(parts []replica.Part) {
+func (r *requestState) setNameChecksums(parts []replica.Part) {
 	for index := range parts {
 		part := &parts[index]
-		state := b.findState(part)
+		state := r.findState(part)
 		part.NameChecksum = 0
 		if state.namedRowCount == state.rowCount {
 			continue
 		}
 		next := state.firstRecord
 		for range state.rowCount {
-			part.NameChecksum += b.records[next].nameChecksum
-			next = b.records[next].next
+			part.NameChecksum += r.records[next].nameChecksum
+			next = r.records[next].next
 		}
 	}
 }
 
 // requireNameChecksum refuses a client's numbered rows without a checksum.
-func (b *batch) requireNameChecksum(part *binaryPart) {
+func (r *requestState) requireNameChecksum(part *binaryPart) {
 	if part.NameChecksum == 0 && part.summary.NamedRowCount < part.summary.RowCount {
 		part.Outcome = replica.Invalid
 		part.Reason = binarywrite.ReasonNameChecksums
@@ -85,13 +85,13 @@ func (b *batch) requireNameChecksum(part *binaryPart) {
 }
 
 // restrictIDs changes result so that the client uses no IDs that a leader could not check.
-func (b *batch) restrictIDs(part *binaryPart, result *binarywrite.Result) {
+func (r *requestState) restrictIDs(part *binaryPart, result *binarywrite.Result) {
 	switch {
 	case part.needsNames && part.Outcome == replica.Rejected:
 		result.Outcome = binarywrite.NeedsNames
 	case part.isRenamed:
 		result.Resolution = nil
-	case len(result.Resolution) > 0 && !b.binaryRequest.HasNameChecksums:
+	case len(result.Resolution) > 0 && !r.binaryRequest.HasNameChecksums:
 		result.Resolution = nil
 		result.Reason = cmp.Or(result.Reason, binarywrite.ReasonNameChecksums)
 	}

@@ -40,19 +40,19 @@ var (
 func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, problem lineProblem) {
 	output, fieldCount, newline, problem := p.encodeNamedLine(start)
 	if problem.cause == causeNone {
-		p.batch.addNamedRow(output, p.key, hash, p.line, fieldCount)
+		p.request.addNamedRow(output, p.key, hash, p.line, fieldCount)
 	}
 	return newline, problem
 }
 
-// encodeNamedLine returns the batch's rows followed by a named row for the line at start, and sets key.
+// encodeNamedLine returns the request's rows followed by a named row for the line at start, and sets key.
 func (p *lineParser) encodeNamedLine(start int) (output []byte, fieldCount, newline int, problem lineProblem) {
 	text := p.text
 	position, problem := p.parseSource(start)
 	if problem.cause != causeNone {
 		return nil, 0, 0, problem
 	}
-	output = row.BeginNamedRow(p.batch.rows, p.key)
+	output = row.BeginNamedRow(p.request.rows, p.key)
 	p.values = p.values[:0]
 	for position = text.skipSpaces(position); ; position++ {
 		var name []byte
@@ -85,9 +85,9 @@ func (p *lineParser) encodeNamedLine(start int) (output []byte, fieldCount, newl
 	if newline-start > MaxLineBytes {
 		return nil, 0, 0, lineProblem{cause: causeLimit, err: errLineSize}
 	}
-	valuesOffset := len(output) - len(p.batch.rows)
+	valuesOffset := len(output) - len(p.request.rows)
 	output = append(output, p.values...)
-	row.PutNamedHeader(output[len(p.batch.rows):], valuesOffset, timestamp)
+	row.PutNamedHeader(output[len(p.request.rows):], valuesOffset, timestamp)
 	return output, fieldCount, newline, lineProblem{}
 }
 
@@ -119,7 +119,7 @@ func (p *lineParser) parseSource(start int) (end int, problem lineProblem) {
 	if text.byteAt(position) != ' ' {
 		return 0, lineProblem{cause: causeSyntax, err: errNoFields}
 	}
-	p.key, problem = appendSourceKey(p.key[:0], p.batch.bucket, p.tags)
+	p.key, problem = appendSourceKey(p.key[:0], p.request.bucket, p.tags)
 	return position, problem
 }
 

@@ -107,7 +107,7 @@ func unescapeName(escaped []byte) string {
 
 // nameRows replaces the numbered rows of part with named ones, and reports whether the cache, the memory and the limit on an entry allow that.
 // Otherwise the client sends the request again, and it is then parsed without the cache.
-func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
+func (r *requestState) nameRows(part *replica.Part, state *destinationState) bool {
 	sources := map[row.SourceID]sourceNames{}
 	for rows := part.Command[row.BatchHeaderBytes:]; len(rows) > 0; {
 		var current row.Row
@@ -116,13 +116,13 @@ func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
 			sources[current.Source()] = sourceNames{}
 		}
 	}
-	b.cache.findNames(state, sources)
+	r.cache.findNames(state, sources)
 	if state.lookup != nil {
 		state.lookup.findNames(sources)
 	}
 
 	command := append([]byte(nil), part.Command[:row.BatchHeaderBytes]...)
-	for rows, next := part.Command[row.BatchHeaderBytes:], state.firstRecord; len(rows) > 0; next = b.records[next].next {
+	for rows, next := part.Command[row.BatchHeaderBytes:], state.firstRecord; len(rows) > 0; next = r.records[next].next {
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		chargedBytes := cap(command)
@@ -130,27 +130,27 @@ func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
 			command = append(command, current...)
 		} else {
 			var isFound bool
-			command, isFound = sources[current.Source()].appendNamedRow(command, current, b.records[next].nameChecksum)
+			command, isFound = sources[current.Source()].appendNamedRow(command, current, r.records[next].nameChecksum)
 			if !isFound {
 				return false
 			}
 		}
-		err := b.chargeBytes(int64(cap(command) - chargedBytes))
+		err := r.chargeBytes(int64(cap(command) - chargedBytes))
 		if err != nil || len(command) > row.BatchHeaderBytes+MaxAtomicBytes {
 			return false
 		}
 	}
 	part.Command = command
 	state.namedRowCount = state.rowCount
-	b.namedHashes = b.namedHashes[:0] // The new rows have no spelling to learn, and b.cache is being replaced.
-	b.numberedRowCount = 0
+	r.namedHashes = r.namedHashes[:0] // The new rows have no spelling to learn, and r.cache is being replaced.
+	r.numberedRowCount = 0
 	return true
 }
 
-// replaceCache gives the writer an empty cache, unless it has already replaced that of b.
-func (b *batch) replaceCache() {
-	if b.writer.cache.Load() == b.cache {
-		b.writer.cache.CompareAndSwap(b.cache, newSourceCache(b.cache.limitBytes))
-		b.writer.chargeSourceCache()
+// replaceCache gives the writer an empty cache, unless it has already replaced that of r.
+func (r *requestState) replaceCache() {
+	if r.writer.cache.Load() == r.cache {
+		r.writer.cache.CompareAndSwap(r.cache, newSourceCache(r.cache.limitBytes))
+		r.writer.chargeSourceCache()
 	}
 }

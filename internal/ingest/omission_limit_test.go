@@ -14,12 +14,12 @@ func TestUnroutedOmissionsAreBounded(t *testing.T) {
 	const partCount, maxRowCount = 64, 4096
 	named := row.AppendNamedRow(nil, nil, 1, row.NamedField{Name: "power", Value: row.FloatValue(1)})
 	for _, rowCount := range []int{maxRowCount, maxRowCount + 1} {
-		b := &batch{hasID: true, destinations: make([]destinationState, partCount)}
+		r := &requestState{hasID: true, destinations: make([]destinationState, partCount)}
 		request := binarywrite.Request{Parts: make([]binarywrite.Part, partCount)}
 		for range rowCount {
 			request.UnroutedRows = request.UnroutedRows.AppendRow(named)
 		}
-		_, err := b.copyUnroutedRows(&request)
+		_, err := r.copyUnroutedRows(&request)
 		failure, _ := errors.AsType[*Error](err)
 		isRejected := failure != nil && failure.Class == Rejected && strings.Contains(failure.Message, "--directory-limit")
 		if isExpected := rowCount > maxRowCount; isRejected != isExpected || (err != nil) != isExpected {

@@ -27,71 +27,71 @@ type omittedLine struct {
 }
 
 // omitLine adds named, the row of record, to the omissions of state. reportOmittedLines rejects the line.
-func (b *batch) omitLine(state *destinationState, record *rowRecord, named row.Row, cause cause) {
-	b.hasOmittedLines = true
+func (r *requestState) omitLine(state *destinationState, record *rowRecord, named row.Row, cause cause) {
+	r.hasOmittedLines = true
 	state.omittedRows = state.omittedRows.AppendRow(named)
 	state.omittedLines = append(state.omittedLines, omittedLine{named.Timestamp(), record.line, cause})
 }
 
 // omitReservedRows adds each row that the directory has refused to the omissions of its result of findReservedRoutes.
-func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) {
-	for index, demand := range b.demands.ListDemands() {
+func (r *requestState) omitReservedRows(reservedRoutes map[int]sharding.Route) {
+	for index, demand := range r.demands.ListDemands() {
 		if route, isReserved := reservedRoutes[index]; isReserved {
-			b.addRefusedTurbine(demand.NameTurbine(), route)
+			r.addRefusedTurbine(demand.NameTurbine(), route)
 		}
 	}
-	b.visitStagedRows(func(record *rowRecord, encoded []byte) {
+	r.visitStagedRows(func(record *rowRecord, encoded []byte) {
 		if record.destination == noDestination {
 			sourceKey, _ := row.Row(encoded).Names()
-			index := b.useRoute(b.refusedTurbines[b.writer.layout.FindKey(sourceKey).NameTurbine()])
-			b.omitLine(&b.destinations[index], record, encoded, causeDirectoryLimit)
+			index := r.useRoute(r.refusedTurbines[r.writer.layout.FindKey(sourceKey).NameTurbine()])
+			r.omitLine(&r.destinations[index], record, encoded, causeDirectoryLimit)
 		}
 	})
 }
 
 // reportOmittedLines rejects the omittedLines of part, which has its final outcome, except those that another attempt has stored.
-func (b *batch) reportOmittedLines(part *replica.Part) {
-	if !b.hasOmittedLines {
+func (r *requestState) reportOmittedLines(part *replica.Part) {
+	if !r.hasOmittedLines {
 		return
 	}
-	state := b.findState(part)
+	state := r.findState(part)
 	firstOrdinal := state.omittedRows.Len() - len(state.omittedLines)
 	for index, omitted := range state.omittedLines {
 		switch {
 		case part.HasStoredOmission(firstOrdinal+index, omitted.timestamp):
 		case omitted.cause == causeDirectoryLimit:
-			b.rejectLine(int(omitted.line), directoryLimitProblem, nil)
+			r.rejectLine(int(omitted.line), directoryLimitProblem, nil)
 		default:
-			b.rejectLine(int(omitted.line), describeRefusal(replica.SeriesLimit), nil)
+			r.rejectLine(int(omitted.line), describeRefusal(replica.SeriesLimit), nil)
 		}
 	}
 }
 
 // chargeOmissions accounts for the copy of each command that attachOmissions makes. It follows freeStaging.
-func (b *batch) chargeOmissions() error {
+func (r *requestState) chargeOmissions() error {
 	var copiedBytes int64
-	for index := range b.destinations {
-		if state := &b.destinations[index]; len(state.omittedRows) > 0 {
+	for index := range r.destinations {
+		if state := &r.destinations[index]; len(state.omittedRows) > 0 {
 			copiedBytes += int64(state.sizeBytes + len(state.omittedRows))
 		}
 	}
 	if copiedBytes == 0 {
 		return nil
 	}
-	if b.usedBytes+copiedBytes > b.computeRequestLimit() { // The batch fits once the directory has room.
+	if r.usedBytes+copiedBytes > r.computeRequestLimit() { // The batch fits once the directory has room.
 		return errUnroutedOmissions
 	}
-	return b.chargeBytes(copiedBytes)
+	return r.chargeBytes(copiedBytes)
 }
 
 // attachOmissions appends its omissions to the command of each part that has any.
-func (b *batch) attachOmissions(parts []replica.Part) {
-	if b.invalidCount == 0 && !b.hasOmittedLines || !b.hasID {
+func (r *requestState) attachOmissions(parts []replica.Part) {
+	if r.invalidCount == 0 && !r.hasOmittedLines || !r.hasID {
 		return
 	}
 	for index := range parts {
 		part := &parts[index]
-		appendOmissions(part, row.Omissions{Fingerprints: b.findState(part).omittedRows, RequiredFloor: b.requiredFloor})
+		appendOmissions(part, row.Omissions{Fingerprints: r.findState(part).omittedRows, RequiredFloor: r.requiredFloor})
 	}
 }
 

@@ -35,15 +35,15 @@ type remainder struct {
 
 // submitInPieces writes a few parts at a time, and divides the oversized ones. Pieces follow each other, so later lines still win.
 // A batch ID promises atomicity, and a retry could be divided differently, so such a request may have no oversized part.
-func (b *batch) submitInPieces() error {
-	remainders := make([]remainder, len(b.parts))
-	for index, part := range b.parts {
-		state := b.findState(&part)
+func (r *requestState) submitInPieces() error {
+	remainders := make([]remainder, len(r.parts))
+	for index, part := range r.parts {
+		state := r.findState(&part)
 		remainders[index] = remainder{state, part.Command, state.firstRecord, len(part.Command), state.epoch}
 		if state.sizeBytes <= MaxAtomicBytes {
 			continue
 		}
-		if b.hasID {
+		if r.hasID {
 			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d for a batch with an Idempotency-Key; send smaller batches",
 				state.sizeBytes, part.Shard, MaxAtomicBytes)
 		}
@@ -51,14 +51,14 @@ func (b *batch) submitInPieces() error {
 	}
 	var permanentErr error // A temporary failure outranks it, so the other pieces must still be tried.
 	for isFirst := true; len(remainders) > 0; isFirst = false {
-		if !b.hasID {
-			b.key.ID = rand.Uint64()
+		if !r.hasID {
+			r.key.ID = rand.Uint64()
 		}
-		b.parts = b.parts[:0]
-		for index := 0; index < len(remainders) && sumCommandBytes(b.parts) < pieceBytes; index++ {
-			b.parts = append(b.parts, b.cutPiece(&remainders[index]))
+		r.parts = r.parts[:0]
+		for index := 0; index < len(remainders) && sumCommandBytes(r.parts) < pieceBytes; index++ {
+			r.parts = append(r.parts, r.cutPiece(&remainders[index]))
 		}
-		err := b.submitParts()
+		err := r.submitParts()
 		failure, _ := errors.AsType[*Error](err)
 		switch {
 		case failure == nil || failure.Class != Rejected && failure.Class != Unknown:
@@ -69,13 +69,13 @@ func (b *batch) submitInPieces() error {
 			return newError(Unknown, "some readings of the request are stored; of the rest: %s", failure.Message)
 		}
 		remainders = slices.DeleteFunc(remainders, func(rest remainder) bool { return rest.command == nil })
-		b.deadline = time.Now().Add(requestTimeout)
+		r.deadline = time.Now().Add(requestTimeout)
 	}
 	return permanentErr
 }
 
 // cutPiece returns the next rows of rest as a part, and makes their state describe only them.
-func (b *batch) cutPiece(rest *remainder) replica.Part {
+func (r *requestState) cutPiece(rest *remainder) replica.Part {
 	state := rest.state
 	state.epoch = rest.epoch
 	state.firstRecord = rest.firstRecord
@@ -83,7 +83,7 @@ func (b *batch) cutPiece(rest *remainder) replica.Part {
 	state.namedRowCount = 0
 	end := row.BatchHeaderBytes
 	for end < min(len(rest.command), rest.limitBytes) {
-		record := &b.records[rest.firstRecord]
+		record := &r.records[rest.firstRecord]
 		if state.rowCount > 0 && end+int(record.sizeBytes) > row.BatchHeaderBytes+MaxAtomicBytes {
 			break
 		}
@@ -99,6 +99,6 @@ func (b *batch) cutPiece(rest *remainder) replica.Part {
 	if len(rest.command) == row.BatchHeaderBytes {
 		rest.command = nil
 	}
-	b.putHeader(piece, state)
+	r.putHeader(piece, state)
 	return replica.Part{Shard: state.Shard, Command: piece}
 }

@@ -36,9 +36,9 @@ var (
 // WriteRemote writes a Prometheus remote write 1.0 request, ignoring its metadata
 // and exemplars. InvalidLine.Line is the ordinal of a series.
 func (w *Writer) WriteRemote(request *Request) error {
-	return w.handleRequest(RemoteWrite, request, func(b *batch, body []byte) error {
-		return b.writeParsedRows(request, RemoteWrite, time.Millisecond, body, func() error {
-			parser := remoteParser{batch: b, namespace: newNamespace(RemoteWrite, b.bucket)}
+	return w.handleRequest(RemoteWrite, request, func(r *requestState, body []byte) error {
+		return r.writeParsedRows(request, RemoteWrite, time.Millisecond, body, func() error {
+			parser := remoteParser{request: r, namespace: newNamespace(RemoteWrite, r.bucket)}
 			return parser.parseRequest(body)
 		})
 	})
@@ -97,7 +97,7 @@ func (r *messageReader) isField(number protowire.Number, kind protowire.Type) bo
 
 // remoteParser converts each sample to a row with one value.
 type remoteParser struct {
-	batch      *batch
+	request    *requestState
 	namespace  namespace
 	ordinal    int // The 1-based number of the current series.
 	position   int // About its offset in the request.
@@ -120,7 +120,7 @@ type remoteSeries struct {
 func (p *remoteParser) parseRequest(body []byte) error {
 	var lookaheads [lookaheadLines]remoteSeries
 	request := messageReader{rest: body}
-	lookup := &p.batch.lookup
+	lookup := &p.request.lookup
 	for len(request.rest) > 0 && !request.failed {
 		count := 0
 		for p.position = len(body) - len(request.rest); count < len(lookaheads) && request.next(); {
@@ -134,7 +134,7 @@ func (p *remoteParser) parseRequest(body []byte) error {
 				count++
 			}
 		}
-		p.batch.findSources(count)
+		p.request.findSources(count)
 		for index := range count {
 			p.ordinal++
 			p.labelBytes = lookaheads[index].labelsEnd
@@ -180,7 +180,7 @@ func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, sourc
 	if source.layout == nil {
 		problem, err := p.parseLabels(encoded[:current.labelsEnd])
 		if problem.cause != causeNone {
-			p.batch.rejectLine(p.ordinal, problem, p.name)
+			p.request.rejectLine(p.ordinal, problem, p.name)
 		}
 		if problem.cause != causeNone || err != nil {
 			return err
@@ -190,7 +190,7 @@ func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, sourc
 		return p.parseSample(encoded[current.samplesStart+2:], source, hash)
 	}
 	if current.hasHistogram {
-		p.batch.rejectLine(p.ordinal, lineProblem{cause: causeValue, err: errNativeHistogram}, nil)
+		p.request.rejectLine(p.ordinal, lineProblem{cause: causeValue, err: errNativeHistogram}, nil)
 	}
 	series := messageReader{rest: encoded[current.samplesStart:]}
 	for series.next() {
@@ -211,7 +211,7 @@ func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, sourc
 func (p *remoteParser) parseLabels(encoded []byte) (problem lineProblem, err error) {
 	p.tags = p.tags[:0]
 	p.name = nil
-	bucket, hasBucket := p.batch.bucket, false
+	bucket, hasBucket := p.request.bucket, false
 	for series := (messageReader{rest: encoded}); series.next(); {
 		if !series.isField(seriesLabelField, protowire.BytesType) {
 			continue
@@ -297,41 +297,41 @@ func decodeSample(encoded []byte) (valueBits uint64, milliseconds int64, ok bool
 }
 
 func (p *remoteParser) parseSample(encoded []byte, source *foundSource, hash sourceHash) error {
-	b := p.batch
+	r := p.request
 	valueBits, milliseconds, ok := decodeSample(encoded)
 	if !ok {
 		return errProtobuf
 	}
-	if err := b.checkProgress(p.position); err != nil {
+	if err := r.checkProgress(p.position); err != nil {
 		return err
 	}
 	timestamp := milliseconds * int64(time.Millisecond)
 	problem := timestampRangeProblem
 	if timestamp/int64(time.Millisecond) == milliseconds {
-		problem = b.checkTimestamp(timestamp)
+		problem = r.checkTimestamp(timestamp)
 	}
 	if problem != nil {
-		b.rejectLine(p.ordinal, *problem, nil)
+		r.rejectLine(p.ordinal, *problem, nil)
 		return nil
 	}
-	b.spellingBytes += p.labelBytes
+	r.spellingBytes += p.labelBytes
 	kind, compactBits := row.CompactFloat(math.Float64frombits(valueBits))
 	payload := row.Payload(kind, compactBits)
 	if source.layout != nil {
-		output := slices.Grow(b.rows, row.HeaderBytes+2*row.MaxNumberBytes)[:len(b.rows)+row.HeaderBytes]
+		output := slices.Grow(r.rows, row.HeaderBytes+2*row.MaxNumberBytes)[:len(r.rows)+row.HeaderBytes]
 		if field := source.layout.indexes[0]; field != 0 {
 			output = row.AppendNumber(output, row.KindJump, uint64(field))
 		}
 		output = row.AppendNumber(output, kind, payload)
-		row.PutHeader(output[len(b.rows):], source.id, timestamp)
-		b.addNumberedRow(output, source, p.ordinal, 1)
-		b.fragmentCount++
+		row.PutHeader(output[len(r.rows):], source.id, timestamp)
+		r.addNumberedRow(output, source, p.ordinal, 1)
+		r.fragmentCount++
 		return nil
 	}
-	output := row.AppendName(row.BeginNamedRow(b.rows, p.key), p.name)
-	valuesOffset := len(output) - len(b.rows)
+	output := row.AppendName(row.BeginNamedRow(r.rows, p.key), p.name)
+	valuesOffset := len(output) - len(r.rows)
 	output = row.AppendNumber(output, kind, payload)
-	row.PutNamedHeader(output[len(b.rows):], valuesOffset, timestamp)
-	b.addNamedRow(output, p.key, hash, p.ordinal, 1)
+	row.PutNamedHeader(output[len(r.rows):], valuesOffset, timestamp)
+	r.addNamedRow(output, p.key, hash, p.ordinal, 1)
 	return nil
 }

@@ -26,45 +26,45 @@ const (
 )
 
 // parseRows calls parse, which stages the rows of body. No error for a limit depends on the cache, then or later.
-func (b *batch) parseRows(body []byte, parse func() error) error {
-	b.bodyBytes = cap(body)
-	err := b.runParser(body, parse)
+func (r *requestState) parseRows(body []byte, parse func() error) error {
+	r.bodyBytes = cap(body)
+	err := r.runParser(body, parse)
 	if err == nil {
-		err = b.checkUncachedLimits()
+		err = r.checkUncachedLimits()
 	}
 	if !errors.Is(err, errMayExceedLimits) {
 		return err
 	}
-	b.resetRows()
-	b.key.MaxTimestamp = math.MinInt64
-	cache := b.cache
-	b.cache = emptySourceCache
-	defer func() { b.cache = cache }()
-	return b.runParser(body, parse)
+	r.resetRows()
+	r.key.MaxTimestamp = math.MinInt64
+	cache := r.cache
+	r.cache = emptySourceCache
+	defer func() { r.cache = cache }()
+	return r.runParser(body, parse)
 }
 
-func (b *batch) runParser(body []byte, parse func() error) error {
-	b.nextYield = yieldBytes
-	if b.flow.queue.IsShedding(admission.Backfill) {
-		b.nextYield = classificationBytes
+func (r *requestState) runParser(body []byte, parse func() error) error {
+	r.nextYield = yieldBytes
+	if r.flow.queue.IsShedding(admission.Backfill) {
+		r.nextYield = classificationBytes
 	}
-	if err := b.growStaging(min(len(body)/2, stagingChunkBytes)); err != nil {
+	if err := r.growStaging(min(len(body)/2, stagingChunkBytes)); err != nil {
 		return err
 	}
 	return parse()
 }
 
 // checkUncachedLimits returns errMayExceedLimits unless the staged rows would be within every limit if all had names.
-func (b *batch) checkUncachedLimits() error {
-	if b.cache == emptySourceCache {
+func (r *requestState) checkUncachedLimits() error {
+	if r.cache == emptySourceCache {
 		return nil
 	}
 	// A length of 128 or more takes a further byte.
-	namedBytes := b.sumStagedBytes() + b.spellingBytes + b.spellingBytes/64 + len(b.records)*(keyOverheadBytes+len(b.bucket)+row.BatchHeaderBytes)
+	namedBytes := r.sumStagedBytes() + r.spellingBytes + r.spellingBytes/64 + len(r.records)*(keyOverheadBytes+len(r.bucket)+row.BatchHeaderBytes)
 	// Buffers are up to twice their content. The commands are built after the body is freed.
-	memoryBytes := max(b.bodyBytes+3*namedBytes, 4*namedBytes+len(b.records)*maxRecordBytes)
-	memoryBytes += min(2*stagingChunkBytes, 2*b.bodyBytes+4*namedBytes) // The unused end of the staging buffer.
-	if b.hasID && namedBytes > MaxAtomicBytes || namedBytes >= maxRowsBytes || int64(memoryBytes) > b.computeRequestLimit() {
+	memoryBytes := max(r.bodyBytes+3*namedBytes, 4*namedBytes+len(r.records)*maxRecordBytes)
+	memoryBytes += min(2*stagingChunkBytes, 2*r.bodyBytes+4*namedBytes) // The unused end of the staging buffer.
+	if r.hasID && namedBytes > MaxAtomicBytes || namedBytes >= maxRowsBytes || int64(memoryBytes) > r.computeRequestLimit() {
 		return errMayExceedLimits
 	}
 	return nil

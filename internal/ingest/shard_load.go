@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// shardShareDivisor is the number of slow shards that it takes to fill the window.
+	// shardShareDivisor is the number of slow shards that it takes to fill the write window.
 	shardShareDivisor = 8
 	// shardPollInterval is the time between two checks by the first request that waits for a shard.
 	shardPollInterval = time.Millisecond
@@ -35,7 +35,9 @@ type shardCharge struct {
 	sizeBytes int64
 }
 
-func (f *flowControl) computeShardShare() int64 { return f.window.sizeBytes.Load() / shardShareDivisor }
+func (f *flowControl) computeShardShare() int64 {
+	return f.writeWindow.sizeBytes.Load() / shardShareDivisor
+}
 
 // hasRoomInShard lets one request at a time try a stalled shard in any case, so that its recovery is noticed.
 func (f *flowControl) hasRoomInShard(shard topology.ShardID) bool {
@@ -44,32 +46,32 @@ func (f *flowControl) hasRoomInShard(shard topology.ShardID) bool {
 		return true
 	}
 	stalls := f.loadStalls()
-	return pendingBytes < f.window.shardBytes.Load() && (stalls.PendingBytes < f.window.sizeBytes.Load() || !stalls.Includes(shard))
+	return pendingBytes < f.writeWindow.shardBytes.Load() && (stalls.PendingBytes < f.writeWindow.sizeBytes.Load() || !stalls.Includes(shard))
 }
 
 // waitForShards returns once every shard of the request has had room.
-func (b *batch) waitForShards() error {
+func (r *requestState) waitForShards() error {
 	var deadline time.Time
-	for index := range b.parts {
-		shard := b.parts[index].Shard
-		load := &b.flow.shards[shard]
-		if b.flow.hasRoomInShard(shard) && load.waiterCount.Load() == 0 {
+	for index := range r.parts {
+		shard := r.parts[index].Shard
+		load := &r.flow.shards[shard]
+		if r.flow.hasRoomInShard(shard) && load.waiterCount.Load() == 0 {
 			continue
 		}
 		if deadline.IsZero() {
-			deadline = b.findQueueDeadline(time.Now())
+			deadline = r.findQueueDeadline(time.Now())
 		}
-		if err := b.setLowPriority(true); err != nil {
+		if err := r.setLowPriority(true); err != nil {
 			return err
 		}
-		hasRoom := load.waitForRoom(func() bool { return b.flow.hasRoomInShard(shard) }, deadline)
+		hasRoom := load.waitForRoom(func() bool { return r.flow.hasRoomInShard(shard) }, deadline)
 		if !hasRoom {
 			load.refusalTime.Store(new(time.Now()))
 			return newError(Rejected, "shard %d is overloaded or has no majority: %d bytes of earlier writes are in flight; nothing was stored, send the batch again",
 				shard, load.pendingBytes.Load())
 		}
 	}
-	return b.setLowPriority(b.isBackfill)
+	return r.setLowPriority(r.isBackfill)
 }
 
 // waitForRoom admits requests in order of arrival. Their number is unlimited until one
@@ -99,30 +101,30 @@ func (l *shardLoad) waitForRoom(hasRoom func() bool, deadline time.Time) bool {
 }
 
 // chargeShards adds the request to the load of its shards, until releaseShards.
-func (b *batch) chargeShards() (hasFailedShard bool) {
-	shareBytes := b.flow.computeShardShare()
-	b.hasBusyShard = false
-	for index := range b.parts {
-		charge := shardCharge{b.parts[index].Shard, int64(len(b.parts[index].Command))}
-		load := &b.flow.shards[charge.shard]
+func (r *requestState) chargeShards() (hasFailedShard bool) {
+	shareBytes := r.flow.computeShardShare()
+	r.hasBusyShard = false
+	for index := range r.parts {
+		charge := shardCharge{r.parts[index].Shard, int64(len(r.parts[index].Command))}
+		load := &r.flow.shards[charge.shard]
 		if load.isFailed.Load() {
-			charge.sizeBytes = sumCommandBytes(b.parts)
+			charge.sizeBytes = sumCommandBytes(r.parts)
 			hasFailedShard = true
 		}
 		pendingBytes := load.pendingBytes.Add(charge.sizeBytes)
 		if pendingBytes > shareBytes {
-			b.hasBusyShard = true
+			r.hasBusyShard = true
 		}
-		b.shardCharges = append(b.shardCharges, charge)
+		r.shardCharges = append(r.shardCharges, charge)
 	}
 	return hasFailedShard
 }
 
-func (b *batch) releaseShards() {
-	for _, charge := range b.shardCharges {
-		b.flow.shards[charge.shard].pendingBytes.Add(-charge.sizeBytes)
+func (r *requestState) releaseShards() {
+	for _, charge := range r.shardCharges {
+		r.flow.shards[charge.shard].pendingBytes.Add(-charge.sizeBytes)
 	}
-	b.shardCharges = b.shardCharges[:0]
+	r.shardCharges = r.shardCharges[:0]
 }
 
 // recordOutcomes updates shardLoad.isFailed.

@@ -35,17 +35,17 @@ type partLookup struct {
 }
 
 // lookUpUncachedSources numbers the named rows of parts whose series exist, if the cache lacks one of their sources.
-func (b *batch) lookUpUncachedSources() error {
-	deadline := b.deadline.Add(-minCommitTime)
-	if len(b.namedHashes) == 0 || !b.writer.config.Format.Allows(topology.Format6) || time.Until(deadline) < minLookupTime {
+func (r *requestState) lookUpUncachedSources() error {
+	deadline := r.deadline.Add(-minCommitTime)
+	if len(r.namedHashes) == 0 || !r.writer.config.Format.Allows(topology.Format6) || time.Until(deadline) < minLookupTime {
 		return nil
 	}
 	var lookups []partLookup
 	var requests []replica.Part
-	stalls := b.flow.loadStalls()
-	for index := range b.parts {
-		lookup := partLookup{part: &b.parts[index], state: b.findState(&b.parts[index])}
-		if !stalls.Includes(lookup.part.Shard) && b.hasUncachedSource(lookup.state) {
+	stalls := r.flow.loadStalls()
+	for index := range r.parts {
+		lookup := partLookup{part: &r.parts[index], state: r.findState(&r.parts[index])}
+		if !stalls.Includes(lookup.part.Shard) && r.hasUncachedSource(lookup.state) {
 			lookup.request = lookup.encodeRequest()
 			requests = append(requests, replica.Part{Shard: lookup.part.Shard, Command: lookup.request})
 			lookups = append(lookups, lookup)
@@ -54,35 +54,35 @@ func (b *batch) lookUpUncachedSources() error {
 	if len(lookups) == 0 {
 		return nil
 	}
-	b.slot.Release()
-	b.writer.config.Engine.Write(requests, deadline, b.isBackfill)
+	r.slot.Release()
+	r.writer.config.Engine.Write(requests, deadline, r.isBackfill)
 	// The window has not counted the rows meanwhile, so the request passes its gate again.
-	slotErr := b.acquireSlot()
-	b.beginLearning()
+	slotErr := r.acquireSlot()
+	r.beginLearning()
 	for index := range lookups {
 		if requests[index].Outcome == replica.Described {
-			b.numberRows(&lookups[index], requests[index].Resolution)
+			r.numberRows(&lookups[index], requests[index].Resolution)
 		}
 	}
-	b.finishLearning()
+	r.finishLearning()
 	for _, lookup := range lookups {
 		if lookup.numberedCommand != nil {
 			lookup.part.Command = append(lookup.part.Command[:0], lookup.numberedCommand...)
-			b.putHeader(lookup.part.Command, lookup.state)
+			r.putHeader(lookup.part.Command, lookup.state)
 		}
 	}
 	return slotErr
 }
 
-func (b *batch) hasUncachedSource(state *destinationState) bool {
+func (r *requestState) hasUncachedSource(state *destinationState) bool {
 	if state.namedRowCount == 0 {
 		return false
 	}
 	next := state.firstRecord
 	for range state.rowCount {
-		record := &b.records[next]
+		record := &r.records[next]
 		if record.hashIndex >= 0 {
-			cached := b.cache.readSource(b.cache.findNumber(b.namedHashes[record.hashIndex]))
+			cached := r.cache.readSource(r.cache.findNumber(r.namedHashes[record.hashIndex]))
 			if cached.layout == nil || cached.epoch != state.epoch {
 				return true
 			}
@@ -118,7 +118,7 @@ func (l *partLookup) encodeRequest() []byte {
 }
 
 // numberRows sets numberedCommand from the leader's answer, updates the records and the state of the part, and queues the IDs for the cache.
-func (b *batch) numberRows(lookup *partLookup, answer []byte) {
+func (r *requestState) numberRows(lookup *partLookup, answer []byte) {
 	descriptions, err := row.DecodeDescriptions(answer)
 	if err != nil || len(descriptions.Names) == 0 {
 		return
@@ -127,15 +127,15 @@ func (b *batch) numberRows(lookup *partLookup, answer []byte) {
 	state, keyOrdinals := lookup.state, lookup.keyOrdinals
 	lookup.descriptions = descriptions
 	state.lookup = lookup
-	firstResolved := len(b.resolvedRows)
+	firstResolved := len(r.resolvedRows)
 	command := append(make([]byte, 0, len(lookup.part.Command)/4), lookup.part.Command[:row.BatchHeaderBytes]...)
-	for rows, next := lookup.part.Command[row.BatchHeaderBytes:], state.firstRecord; len(rows) > 0; next = b.records[next].next {
+	for rows, next := lookup.part.Command[row.BatchHeaderBytes:], state.firstRecord; len(rows) > 0; next = r.records[next].next {
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		start := len(command)
 		if current.Named() {
 			if ordinal := int(keyOrdinals[0]); ordinal < len(descriptions.Sources) {
-				command = b.appendNumberedRow(command, current, &b.records[next], state, table, &descriptions.Sources[ordinal])
+				command = r.appendNumberedRow(command, current, &r.records[next], state, table, &descriptions.Sources[ordinal])
 			}
 			keyOrdinals = keyOrdinals[1:]
 		}
@@ -144,16 +144,16 @@ func (b *batch) numberRows(lookup *partLookup, answer []byte) {
 		}
 	}
 	lookup.numberedCommand = command
-	groupBySpelling(b.resolvedRows[firstResolved:], b.resolvedGroups)
+	groupBySpelling(r.resolvedRows[firstResolved:], r.resolvedGroups)
 }
 
 // appendNumberedRow appends nothing if named has a new field, or is the shorter form. So a command never grows.
-func (b *batch) appendNumberedRow(
+func (r *requestState) appendNumberedRow(
 	command []byte, named row.Row, record *rowRecord, state *destinationState, table *nameTable, source *row.DescribedSource,
 ) []byte {
 	key, names := named.Names()
-	start := len(b.resolvedIndexes)
-	indexes, checksum, isComplete := table.appendIndexes(b.resolvedIndexes, source, key, names)
+	start := len(r.resolvedIndexes)
+	indexes, checksum, isComplete := table.appendIndexes(r.resolvedIndexes, source, key, names)
 	if !isComplete {
 		return command
 	}
@@ -161,15 +161,15 @@ func (b *batch) appendNumberedRow(
 	if len(extended)-len(command) > len(named) {
 		return command
 	}
-	b.resolvedIndexes = indexes
-	resolved := b.addResolvedRow(record, state, source.ID, named, indexes[start:])
-	if b.hasTextLines && table.hasOnlyLineNames { // A spelling of remote write has one field.
+	r.resolvedIndexes = indexes
+	resolved := r.addResolvedRow(record, state, source.ID, named, indexes[start:])
+	if r.hasTextLines && table.hasOnlyLineNames { // A spelling of remote write has one field.
 		resolved.described = source.Fields
 		resolved.describedNames = table
 	}
 	record.hashIndex = -1
 	record.nameChecksum = checksum
 	state.namedRowCount--
-	b.numberedRowCount++
+	r.numberedRowCount++
 	return extended
 }

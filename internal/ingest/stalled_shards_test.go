@@ -65,7 +65,7 @@ func TestManyFailedShardsDoNotFillTheWindow(t *testing.T) {
 			t.Errorf("a write to the healthy shard took %v", worst)
 		}
 		// Otherwise all of them would reach the cluster at once when it recovers.
-		if actual, limit := engine.peakBytes.Load(), 3*writer.flow.window.minBytes; actual > limit {
+		if actual, limit := engine.peakBytes.Load(), 3*writer.flow.writeWindow.minBytes; actual > limit {
 			t.Errorf("%d bytes waited for the failed shards, expected at most %d", actual, limit)
 		}
 		requireNoMemoryHeld(t, writer)

@@ -58,48 +58,48 @@ func (t *outcomeTally) toError() error {
 
 // submitParts writes parts. It sends a part again only after an outcome which
 // guarantees that it was not appended, so each is applied at most once.
-func (b *batch) submitParts() error {
-	if err := b.lookUpUncachedSources(); err != nil {
+func (r *requestState) submitParts() error {
+	if err := r.lookUpUncachedSources(); err != nil {
 		return err
 	}
-	b.joinParts()
-	if err := b.admitParts(); err != nil {
+	r.joinParts()
+	if err := r.admitParts(); err != nil {
 		return err
 	}
-	defer b.endSubmission()
+	defer r.endSubmission()
 	var tally outcomeTally
-	for pending := b.parts; len(pending) > 0; {
-		if err := b.retainTurbines(); err != nil {
+	for pending := r.parts; len(pending) > 0; {
+		if err := r.retainTurbines(); err != nil {
 			tally.addPart(&replica.Part{Shard: pending[0].Shard, Outcome: replica.Rejected, Reason: err.Error()})
 			break
 		}
-		b.setNameChecksums(pending)
-		b.attachOmissions(pending)
-		b.writeParts(pending)
+		r.setNameChecksums(pending)
+		r.attachOmissions(pending)
+		r.writeParts(pending)
 		detachOmissions(pending)
-		b.learnResolutions(pending)
+		r.learnResolutions(pending)
 		retries := pending[:0]
 		for index := range pending {
 			part := &pending[index]
-			isRevised := b.revisePart(part)
+			isRevised := r.revisePart(part)
 			if !isRevised {
 				tally.addPart(part)
-			} else if len(part.Command) > row.BatchHeaderBytes || b.hasID && len(b.findState(part).omittedRows) > 0 {
+			} else if len(part.Command) > row.BatchHeaderBytes || r.hasID && len(r.findState(part).omittedRows) > 0 {
 				// A part without rows records the refusal, so that a delayed attempt cannot store them (journal/bugs/refusal-is-not-final.md).
 				retries = append(retries, replica.Part{Shard: part.Shard, Command: part.Command})
 				continue
 			}
-			b.reportOmittedLines(part)
+			r.reportOmittedLines(part)
 		}
 		pending = retries
 	}
 	return tally.toError()
 }
 
-// writeParts makes one call of the engine, and reports its outcomes to the window and the list of failed shards.
-func (b *batch) writeParts(parts []replica.Part) {
-	write := b.flow.window.beginWrite(sumCommandBytes(parts), b.hasBusyShard)
-	b.writer.config.Engine.Write(parts, b.deadline, b.isBackfill)
+// writeParts makes one call of the engine, and reports its outcomes to the write window and the list of failed shards.
+func (r *requestState) writeParts(parts []replica.Part) {
+	write := r.flow.writeWindow.beginWrite(sumCommandBytes(parts), r.hasBusyShard)
+	r.writer.config.Engine.Write(parts, r.deadline, r.isBackfill)
 	now := time.Now()
 	var committedBytes int64
 	for index := range parts {
@@ -107,11 +107,11 @@ func (b *batch) writeParts(parts []replica.Part) {
 		case replica.Committed:
 			committedBytes += int64(len(part.Command))
 		case replica.StaleEpoch:
-			b.writer.router.ObserveEpoch(part.Shard, part.Epoch)
+			r.writer.router.ObserveEpoch(part.Shard, part.Epoch)
 		}
 	}
-	b.flow.window.endWrite(write, now, committedBytes, b.flow.queue.IsShedding(admission.LiveWrite))
-	b.flow.recordOutcomes(parts, !now.Before(b.deadline))
+	r.flow.writeWindow.endWrite(write, now, committedBytes, r.flow.queue.IsShedding(admission.LiveWrite))
+	r.flow.recordOutcomes(parts, !now.Before(r.deadline))
 }
 
 func sumCommandBytes(parts []replica.Part) (sizeBytes int64) {
@@ -122,39 +122,39 @@ func sumCommandBytes(parts []replica.Part) (sizeBytes int64) {
 }
 
 // revisePart removes the reason for which part was not appended, and reports whether the rest must be sent again.
-func (b *batch) revisePart(part *replica.Part) (isRevised bool) {
-	wasJoined := b.restoreLines(part)
+func (r *requestState) revisePart(part *replica.Part) (isRevised bool) {
+	wasJoined := r.restoreLines(part)
 	switch part.Outcome {
 	case replica.Dropped:
-		b.replaceCache()
+		r.replaceCache()
 	case replica.StaleEpoch, replica.SeriesLimit, replica.Expired, replica.Omitted:
 	default:
 		return false
 	}
-	state := b.findState(part)
+	state := r.findState(part)
 	switch {
 	case part.Outcome == replica.Omitted && !wasJoined: // The other rows are stored.
-		b.removeRefusedRows(part, state)
+		r.removeRefusedRows(part, state)
 		isRevised = len(state.omittedLines) > 0 && len(part.RefusedRows) > 0 // The next answer tells which of those are stored.
-	case time.Now().After(b.deadline):
+	case time.Now().After(r.deadline):
 		part.Reason = "the request timed out"
 		if part.Outcome == replica.Omitted { // The refused lines are not known yet.
 			part.Outcome = replica.Rejected
 		}
 	case part.Outcome == replica.Dropped:
-		isRevised = state.namedRowCount < state.rowCount && b.nameRows(part, state)
+		isRevised = state.namedRowCount < state.rowCount && r.nameRows(part, state)
 	case part.Outcome == replica.StaleEpoch:
 		// The text is gone, so a client must send numbered rows again; that attempt will carry names.
 		part.Reason = "its cached routes and source IDs are from before a forced recovery or a rebuild of the directory"
-		isRevised = state.namedRowCount == state.rowCount && b.renewEpoch(part, state)
+		isRevised = state.namedRowCount == state.rowCount && r.renewEpoch(part, state)
 	case wasJoined:
 		isRevised = true
 	case len(part.RefusedRows) > 0:
-		b.removeRefusedRows(part, state)
+		r.removeRefusedRows(part, state)
 		isRevised = true
 	}
 	if isRevised {
-		b.putHeader(part.Command, state)
+		r.putHeader(part.Command, state)
 	}
 	return isRevised
 }
@@ -174,7 +174,7 @@ func describeRefusal(outcome replica.Outcome) lineProblem {
 }
 
 // removeRefusedRows compacts the command of part, and reports the lines that it removes.
-func (b *batch) removeRefusedRows(part *replica.Part, state *destinationState) {
+func (r *requestState) removeRefusedRows(part *replica.Part, state *destinationState) {
 	slices.Sort(part.RefusedRows)
 	kept := part.Command[:row.BatchHeaderBytes]
 	rows := part.Command[row.BatchHeaderBytes:]
@@ -182,19 +182,19 @@ func (b *batch) removeRefusedRows(part *replica.Part, state *destinationState) {
 	for ordinal := 0; len(rows) > 0; ordinal++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		record := &b.records[*link]
+		record := &r.records[*link]
 		if _, refused := slices.BinarySearch(part.RefusedRows, ordinal); !refused {
 			kept = append(kept, current...)
 			link = &record.next
 			continue
 		}
-		if part.Outcome == replica.SeriesLimit && b.hasID { // A shard's floor never falls, so Expired recurs.
-			b.omitLine(state, record, current, causeSeriesLimit)
-			b.addRefusedRow(current, sharding.Route{Destination: state.Destination, Epoch: state.epoch})
+		if part.Outcome == replica.SeriesLimit && r.hasID { // A shard's floor never falls, so Expired recurs.
+			r.omitLine(state, record, current, causeSeriesLimit)
+			r.addRefusedRow(current, sharding.Route{Destination: state.Destination, Epoch: state.epoch})
 		} else {
-			b.rejectLine(int(record.line), describeRefusal(part.Outcome), nil)
+			r.rejectLine(int(record.line), describeRefusal(part.Outcome), nil)
 		}
-		b.readingCount -= int(record.readingCount)
+		r.readingCount -= int(record.readingCount)
 		*link = record.next
 		state.rowCount--
 		if current.Named() {

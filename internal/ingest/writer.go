@@ -95,7 +95,7 @@ type Writer struct {
 	chargedCacheBytes atomic.Int64
 	router            *directory.Router
 	layout            sharding.Layout
-	batches           sync.Pool
+	requestStates     sync.Pool
 	rejectionLog      rejectionLog
 	metrics           *metrics
 }
@@ -115,10 +115,10 @@ func NewWriter(config Config) *Writer {
 		layout: config.Router.Layout(),
 	}
 	writer.cache.Store(newSourceCache(config.Memory.LimitBytes(memory.Routes)))
-	writer.batches.New = func() any {
-		created := &batch{writer: writer, destinationsByShard: make([]destinationIndex, config.ShardCount)}
+	writer.requestStates.New = func() any {
+		created := &requestState{writer: writer, destinationsByShard: make([]destinationIndex, config.ShardCount)}
 		created.flow = writer.flow
-		created.parser.batch = created
+		created.parser.request = created
 		return created
 	}
 	writer.clusterHash = writer.Cluster().Hash()
@@ -154,22 +154,22 @@ type Request struct {
 
 // WriteLines writes line protocol. It returns nil once every line is persisted on a majority.
 func (w *Writer) WriteLines(request *Request) error {
-	return w.handleRequest(LineProtocol, request, func(b *batch, body []byte) error {
-		parser := &b.parser
-		parser.namespace = newNamespace(LineProtocol, b.bucket)
+	return w.handleRequest(LineProtocol, request, func(r *requestState, body []byte) error {
+		parser := &r.parser
+		parser.namespace = newNamespace(LineProtocol, r.bucket)
 		parser.precision = cmp.Or(request.Precision, time.Nanosecond)
 		now := time.Now().UnixNano()
 		parser.defaultTimestamp = now - now%int64(max(parser.precision, 1))
-		return b.writeParsedRows(request, LineProtocol, parser.precision, body, func() error {
-			b.hasTextLines = true
-			b.spellingBytes = len(body)
+		return r.writeParsedRows(request, LineProtocol, parser.precision, body, func() error {
+			r.hasTextLines = true
+			r.spellingBytes = len(body)
 			return parser.parseLines(padText(body))
 		})
 	})
 }
 
 // handleRequest receives the body of request and passes it to write, once it is admitted.
-func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b *batch, body []byte) error) error {
+func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(r *requestState, body []byte) error) error {
 	start := time.Now()
 	err := w.runRequest(protocol, request, write)
 	failure, _ := errors.AsType[*Error](err)
@@ -180,24 +180,24 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b
 	return err
 }
 
-func (w *Writer) runRequest(protocol Protocol, request *Request, write func(b *batch, body []byte) error) error {
-	b := w.batches.Get().(*batch)
-	defer b.release()
-	b.minLimitBytes = 0
+func (w *Writer) runRequest(protocol Protocol, request *Request, write func(r *requestState, body []byte) error) error {
+	r := w.requestStates.Get().(*requestState)
+	defer r.release()
+	r.minLimitBytes = 0
 	if protocol == Binary {
-		b.minLimitBytes = maxBinaryRequestBytes
+		r.minLimitBytes = maxBinaryRequestBytes
 	}
-	err := b.beginRequest(request)
+	err := r.beginRequest(request)
 	if err == nil {
 		var body []byte
-		body, err = b.receiveBody(request)
+		body, err = r.receiveBody(request)
 		if err == nil {
-			err = write(b, body)
+			err = write(r, body)
 		}
 	}
 	if err == nil {
-		w.metrics.countWritten(protocol, b)
-		invalid := b.reportRejections(request, true)
+		w.metrics.countWritten(protocol, r)
+		invalid := r.reportRejections(request, true)
 		if protocol != Binary { // Binary results name their rows.
 			err = invalid
 		}
@@ -205,82 +205,82 @@ func (w *Writer) runRequest(protocol Protocol, request *Request, write func(b *b
 	return err
 }
 
-func (b *batch) beginRequest(request *Request) error {
+func (r *requestState) beginRequest(request *Request) error {
 	if len(request.BatchID) > MaxBatchIDBytes {
 		return newError(Invalid, "Idempotency-Key has %d bytes, expected 1 to %d", len(request.BatchID), MaxBatchIDBytes)
 	}
 	if len(request.Bucket) > MaxBucketBytes || !utf8.ValidString(request.Bucket) {
 		return newError(Invalid, "the bucket name must be valid UTF-8 of at most %d bytes", MaxBucketBytes)
 	}
-	b.bucket = append(b.bucket[:0], row.NormalizeBucket(request.Bucket)...)
-	b.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
-	b.hasID = request.BatchID != ""
-	if b.hasID {
-		b.key.ID = xxh3.HashString(request.BatchID)
+	r.bucket = append(r.bucket[:0], row.NormalizeBucket(request.Bucket)...)
+	r.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
+	r.hasID = request.BatchID != ""
+	if r.hasID {
+		r.key.ID = xxh3.HashString(request.BatchID)
 	}
-	b.cache = b.writer.cache.Load()
-	b.retentionFloor = math.MinInt64
-	b.requiredFloor = math.MinInt64
-	b.directoryEpoch = b.writer.router.DirectoryEpoch()
-	if b.writer.config.RetentionFloor != nil {
-		b.retentionFloor = b.writer.config.RetentionFloor()
+	r.cache = r.writer.cache.Load()
+	r.retentionFloor = math.MinInt64
+	r.requiredFloor = math.MinInt64
+	r.directoryEpoch = r.writer.router.DirectoryEpoch()
+	if r.writer.config.RetentionFloor != nil {
+		r.retentionFloor = r.writer.config.RetentionFloor()
 	}
 	return nil
 }
 
 // setContent derives key.Content from the batch ID and all that determines the readings.
-func (b *batch) setContent(protocol Protocol, precision time.Duration, fingerprint uint64, bucket []byte) {
+func (r *requestState) setContent(protocol Protocol, precision time.Duration, fingerprint uint64, bucket []byte) {
 	identity := make([]byte, 0, 32+MaxBucketBytes)
-	for _, number := range [...]uint64{b.key.ID, uint64(protocol), uint64(precision), fingerprint} {
+	for _, number := range [...]uint64{r.key.ID, uint64(protocol), uint64(precision), fingerprint} {
 		identity = binary.LittleEndian.AppendUint64(identity, number)
 	}
-	b.key.Content = xxh3.Hash(append(identity, bucket...))
+	r.key.Content = xxh3.Hash(append(identity, bucket...))
 }
 
 // writeParsedRows calls parse, which stages the rows of body, and writes them.
-func (b *batch) writeParsedRows(request *Request, protocol Protocol, precision time.Duration, body []byte, parse func() error) (err error) {
-	if b.hasID {
+func (r *requestState) writeParsedRows(request *Request, protocol Protocol, precision time.Duration, body []byte, parse func() error) (err error) {
+	if r.hasID {
 		fingerprint := xxh3.Hash(body)
 		if protocol == RemoteWrite && hasSourceLabels(body) {
 			// Releases up to 0.5.0 stored such a batch without those series. Under their fingerprint, a retry would get 204 and omit them too.
 			fingerprint = ^fingerprint
 		}
 		var bucket []byte
-		bucket, err = b.parseIdentifiedRows(request.Bucket, body, parse)
-		b.setContent(protocol, precision, fingerprint, bucket)
+		bucket, err = r.parseIdentifiedRows(request.Bucket, body, parse)
+		r.setContent(protocol, precision, fingerprint, bucket)
 	} else {
-		err = b.parseRows(body, parse)
+		err = r.parseRows(body, parse)
 	}
 	if err != nil {
 		return err
 	}
-	if request.RefusesPartialWrite && b.invalidCount > 0 {
-		return b.reportRejections(request, false)
+	if request.RefusesPartialWrite && r.invalidCount > 0 {
+		return r.reportRejections(request, false)
 	}
-	b.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.
-	if err := b.splitRows(); err != nil {
+	r.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.
+	if err := r.splitRows(); err != nil {
 		return err
 	}
-	if sumCommandBytes(b.parts) > MaxAtomicBytes {
-		return b.submitInPieces()
+	if sumCommandBytes(r.parts) > MaxAtomicBytes {
+		return r.submitInPieces()
 	}
-	return b.submitParts()
+	return r.submitParts()
 }
 
 // reportRejections returns the error of a request with invalid lines. isStored means that its valid lines are persisted.
-func (b *batch) reportRejections(request *Request, isStored bool) error {
-	if b.invalidCount == 0 {
+func (r *requestState) reportRejections(request *Request, isStored bool) error {
+	if r.invalidCount == 0 {
 		return nil
 	}
-	lines := b.invalidLines
-	b.writer.rejectionLog.addLines(request, lines)
+	lines := r.invalidLines
+	r.writer.rejectionLog.addLines(request, lines)
 	if !isStored {
 		message := fmt.Sprintf("%d invalid lines; nothing was stored, because accept_partial is false; line %d: %s",
-			b.invalidCount, lines[0].Line, lines[0].Message)
+			r.invalidCount, lines[0].Line, lines[0].Message)
 		return &Error{Class: Invalid, Message: message, Lines: lines}
 	}
 	// InfluxDB clients recognize the first two words, and do not send the batch again.
 	message := fmt.Sprintf("partial write: %d invalid lines, all others are stored; line %d: %s",
-		b.invalidCount, lines[0].Line, lines[0].Message)
+		r.invalidCount, lines[0].Line, lines[0].Message)
 	return &Error{Class: Invalid, Message: message, Lines: lines, IsPartial: true}
 }

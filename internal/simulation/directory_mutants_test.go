@@ -18,8 +18,8 @@ var directoryMutants = []mutant{
 	}},
 	{"known turbines of a request are sent while its new ones have no shard", directoryTest, false, []substitution{
 		{"ingest/destinations.go", `return nil, 0, newError(Rejected, "a new turbine has no shard yet: %v; nothing was stored, send the batch again", err)`,
-			"routes, epoch, _ = b.writer.router.FindCachedRoutes(demands)\n\t\tb.bucket = append(b.bucket, 0)"},
-		{"ingest/writer.go", "lines := b.invalidLines\n", "if len(b.bucket) > 0 {\n\t\treturn newError(Unknown, \"incomplete\")\n\t}\n\tlines := b.invalidLines\n"},
+			"routes, epoch, _ = r.writer.router.FindCachedRoutes(demands)\n\t\tr.bucket = append(r.bucket, 0)"},
+		{"ingest/writer.go", "lines := r.invalidLines\n", "if len(r.bucket) > 0 {\n\t\treturn newError(Unknown, \"incomplete\")\n\t}\n\tlines := r.invalidLines\n"},
 	}},
 	{"shard accepts the routes of an earlier directory epoch", "simulation.TestRouteThatARebuildHasFreedIsRefused", false, []substitution{
 		{"replication/replica/proposals.go", "if epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term)) {", "if sharding.ShardEpochOf(epoch) == consensus.EpochOf(g.term) {"},

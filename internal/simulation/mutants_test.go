@@ -186,7 +186,7 @@ var mutants = []mutant{
 		{"replication/consensus/recovery.go", " || !r.hasMajorityOfReports()", ""},
 	}},
 	{"vouch bypasses the token holder", "replication/consensus.TestValidWitnessAndVouchAwaitTheTokenHolder", false, []substitution{
-		{"replication/consensus/vouch.go", "case r.TokenHolder() != 0:", "case false:"},
+		{"replication/consensus/vouch.go", "case r.ShutdownTokenHolder() != 0:", "case false:"},
 	}},
 	{"empty peer confirms a restart", "replication/consensus.TestRestartedReplicaIsUnconfirmedUntilAPeerAnswers", false, []substitution{
 		{"replication/consensus/lineage.go", " && m.Term > 0", ""},
@@ -195,22 +195,22 @@ var mutants = []mutant{
 		{"replication/consensus/recovery.go", "report.hasLostData || ", ""},
 	}},
 	{"valid witness skips the token holder", "replication/consensus.TestValidWitnessAndVouchAwaitTheTokenHolder", false, []substitution{
-		{"replication/consensus/replica.go", "case r.hard.OwnToken != Token{}:", "case false:"},
+		{"replication/consensus/replica.go", "case r.hard.OwnShutdownToken != ShutdownToken{}:", "case false:"},
 	}},
 	{"removed holder redeems a token", "replication/consensus.TestRemovedHolderRedeemsNoToken", false, []substitution{
-		{"replication/consensus/token.go", "!membership.IsVoter(r.recovery.redeemer)", "r.recovery.redeemer == 0"},
+		{"replication/consensus/shutdown_token.go", "!membership.IsVoter(r.recovery.confirmingPeer)", "r.recovery.confirmingPeer == 0"},
 	}},
 	{"holder alone redeems a token", "replication/consensus.TestRemovedHolderRedeemsNoToken", false, []substitution{
-		{"replication/consensus/token.go", " || !membership.hasMajority(trusted)", " || len(trusted) == 0"},
+		{"replication/consensus/shutdown_token.go", " || !membership.hasMajority(trusted)", " || len(trusted) == 0"},
 	}},
 	{"token is never void", "replication/consensus.TestTokenEndsTheRecoveryOnce", false, []substitution{
-		{"replication/consensus/token.go", "\t\t\tr.hard.PeerTokens = r.listTokensOfOthers(owner.Replica)\n", ""},
+		{"replication/consensus/shutdown_token.go", "\t\t\tr.hard.PeerShutdownTokens = r.listShutdownTokensOfOthers(owner.Replica)\n", ""},
 	}},
 	{"recovering holder keeps its tokens", "replication/consensus.TestRecoveringHolderDiscardsItsTokens", false, []substitution{
-		{"replication/consensus/recovery.go", "r.hard.PeerTokens = nil", ""},
+		{"replication/consensus/recovery.go", "r.hard.PeerShutdownTokens = nil", ""},
 	}},
 	{"restart with a token keeps its lineage", "replication/consensus.TestLateTokenMessageIsRefused", false, []substitution{
-		{"replication/consensus/token.go", "r.hard.Lineage++", ""},
+		{"replication/consensus/shutdown_token.go", "r.hard.Lineage++", ""},
 	}},
 	{"poll trusts an uncommitted removal", "replication/consensus.TestUncommittedRemovalDoesNotShortenThePoll", false, []substitution{
 		{"replication/consensus/recovery.go", "memberships = append(memberships, report.latest)", "memberships = []Membership{report.latest}"},

@@ -44,10 +44,10 @@ type HardState struct {
 	PeerLineages []Lineage
 	// Machine is the Config.Machine under which the replica last ran without recovering, or zero.
 	Machine uint64
-	// OwnToken is the token that this replica may have left with OwnToken.Replica, until that holder has voided it.
-	OwnToken Token
-	// PeerTokens are the tokens that this replica holds for others. The slice is immutable.
-	PeerTokens []Token
+	// OwnShutdownToken is the token that this replica may have left with OwnShutdownToken.Replica, until that holder has voided it.
+	OwnShutdownToken ShutdownToken
+	// PeerShutdownTokens are the tokens that this replica holds for others. The slice is immutable.
+	PeerShutdownTokens []ShutdownToken
 }
 
 // Attributes of a HardState are encoded among its PeerLineages, under replica IDs of node 0, which does not exist.
@@ -55,10 +55,10 @@ type HardState struct {
 const (
 	attributeDataLoss topology.ReplicaID = (iota + 1) << 32
 	attributeMachine
-	attributeOwnTokenHolder
-	attributeOwnTokenValue
-	attributePeerTokenOwner
-	attributePeerTokenValue
+	attributeOwnShutdownTokenHolder
+	attributeOwnShutdownTokenValue
+	attributePeerShutdownTokenOwner
+	attributePeerShutdownTokenValue
 	attributeCandidateTerm
 	attributeCandidateLineage
 )
@@ -68,14 +68,14 @@ func (h *HardState) Append(dst []byte) []byte {
 	pairs := []Lineage{
 		{attributeDataLoss, uint64(h.DataLoss)},
 		{attributeMachine, h.Machine},
-		{attributeOwnTokenHolder, uint64(h.OwnToken.Replica)},
-		{attributeOwnTokenValue, h.OwnToken.Value},
+		{attributeOwnShutdownTokenHolder, uint64(h.OwnShutdownToken.Replica)},
+		{attributeOwnShutdownTokenValue, h.OwnShutdownToken.Value},
 		{attributeCandidateTerm, uint64(h.Candidate.Term)},
 		{attributeCandidateLineage, h.Candidate.Lineage},
 	}
 	pairs = slices.DeleteFunc(pairs, func(pair Lineage) bool { return pair.Number == 0 })
-	for _, token := range h.PeerTokens {
-		pairs = append(pairs, Lineage{attributePeerTokenOwner, uint64(token.Replica)}, Lineage{attributePeerTokenValue, token.Value})
+	for _, token := range h.PeerShutdownTokens {
+		pairs = append(pairs, Lineage{attributePeerShutdownTokenOwner, uint64(token.Replica)}, Lineage{attributePeerShutdownTokenValue, token.Value})
 	}
 	dst = wire.AppendBool(dst, h.Recovering)
 	dst = wire.AppendUvarints(dst, uint64(h.Term), uint64(h.Vote), h.Lineage)
@@ -92,14 +92,14 @@ func DecodeHardState(decoder *wire.Decoder) HardState {
 			h.DataLoss = DataLoss(min(pair.Number, uint64(LossProven)))
 		case attributeMachine:
 			h.Machine = pair.Number
-		case attributeOwnTokenHolder:
-			h.OwnToken.Replica = topology.ReplicaID(pair.Number)
-		case attributeOwnTokenValue:
-			h.OwnToken.Value = pair.Number
-		case attributePeerTokenOwner:
+		case attributeOwnShutdownTokenHolder:
+			h.OwnShutdownToken.Replica = topology.ReplicaID(pair.Number)
+		case attributeOwnShutdownTokenValue:
+			h.OwnShutdownToken.Value = pair.Number
+		case attributePeerShutdownTokenOwner:
 			tokenOwner = topology.ReplicaID(pair.Number)
-		case attributePeerTokenValue:
-			h.PeerTokens = append(h.PeerTokens, Token{tokenOwner, pair.Number})
+		case attributePeerShutdownTokenValue:
+			h.PeerShutdownTokens = append(h.PeerShutdownTokens, ShutdownToken{tokenOwner, pair.Number})
 		case attributeCandidateTerm:
 			h.Candidate.Term = topology.Term(pair.Number)
 		case attributeCandidateLineage:

@@ -84,7 +84,7 @@ func (r *Replica) recordLineage(lineage Lineage) uint64 {
 		return peers[i].Number
 	}
 	r.hardChanged = true
-	r.voidToken(lineage)
+	r.voidShutdownToken(lineage)
 	return lineage.Number
 }
 
@@ -109,7 +109,7 @@ func (r *Replica) handleDistrust(m *Message) {
 	}
 	// A late poll or a former member may bring up a lineage that an interrupted rebuild drew. That is no evidence against a disk.
 	loss := LossUnproven
-	if r.confirmation != nil || r.awaitsOnlyTokenHolder() || r.recovery != nil && r.Membership().Contains(m.From) {
+	if r.confirmation != nil || r.awaitsOnlyShutdownTokenHolder() || r.recovery != nil && r.Membership().Contains(m.From) {
 		loss = LossSuperseded
 	}
 	r.hard.Lineage = max(r.hard.Lineage, m.Epoch)

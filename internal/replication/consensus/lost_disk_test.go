@@ -173,7 +173,7 @@ func TestValidWitnessAndVouchAwaitTheTokenHolder(t *testing.T) {
 	disk := c.stop(B, A)
 	c.start(B, disk)
 	c.requireNoLeader(B, C)
-	c.requireVouchRefusal(B, ErrTokenHeld)
+	c.requireVouchRefusal(B, ErrShutdownTokenHeld)
 	c.requireProgress(A, B)
 	c.requireNoRedemption(disk)
 }
@@ -194,18 +194,18 @@ func TestRecoveringHolderDiscardsItsTokens(t *testing.T) {
 	c.requireProgress(A, B)
 	c.restore(A, holderDisk)
 	c.step(A)
-	if tokens := c.copyDisk(A).HardState.PeerTokens; len(tokens) > 0 {
+	if tokens := c.copyDisk(A).HardState.PeerShutdownTokens; len(tokens) > 0 {
 		t.Fatalf("the holder keeps tokens %v", tokens)
 	}
 }
 
 func TestLateTokenMessageIsRefused(t *testing.T) {
 	c := newCluster(t)
-	c.isHeld = func(m *Message) bool { return m.Kind == MessageToken }
+	c.isHeld = func(m *Message) bool { return m.Kind == MessageShutdownToken }
 	c.nodes[B].BeginShutdown()
 	c.tick(electionTicks, A, B)
 	c.isHeld = nil
-	late := c.takeMessages(MessageToken)
+	late := c.takeMessages(MessageShutdownToken)
 	disk := c.copyDisk(B)
 	c.start(B, disk)
 	c.requireProgress(A, B)
@@ -218,8 +218,8 @@ func TestReplicasThatHoldEachOthersTokensRestart(t *testing.T) {
 	c.nodes[A].BeginShutdown()
 	c.start(B, c.stop(B, A))
 	c.start(A, c.copyDisk(A))
-	if c.nodes[A].TokenHolder() != B || c.nodes[B].TokenHolder() != A {
-		t.Fatalf("the holders are %v and %v", c.nodes[A].TokenHolder(), c.nodes[B].TokenHolder())
+	if c.nodes[A].ShutdownTokenHolder() != B || c.nodes[B].ShutdownTokenHolder() != A {
+		t.Fatalf("the holders are %v and %v", c.nodes[A].ShutdownTokenHolder(), c.nodes[B].ShutdownTokenHolder())
 	}
 	c.requireProgress(A, B)
 }
@@ -227,7 +227,7 @@ func TestReplicasThatHoldEachOthersTokensRestart(t *testing.T) {
 func TestHardStateSurvivesEncoding(t *testing.T) {
 	expected := HardState{
 		Term: 1, Vote: B, Candidate: CandidateRecord{1, 4}, Recovering: true, DataLoss: LossProven, Lineage: 2, PeerLineages: []Lineage{{B, 3}},
-		Machine: 4, OwnToken: Token{B, 5}, PeerTokens: []Token{{B, 6}, {C, 7}},
+		Machine: 4, OwnShutdownToken: ShutdownToken{B, 5}, PeerShutdownTokens: []ShutdownToken{{B, 6}, {C, 7}},
 	}
 	decoder := wire.NewDecoder(expected.Append(nil))
 	if actual := DecodeHardState(&decoder); !reflect.DeepEqual(actual, expected) {

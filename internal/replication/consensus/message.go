@@ -33,7 +33,7 @@ const (
 	MessagePreVoteResponse
 	MessageVote
 	MessageVoteResponse
-	// MessagePoll asks for a MessageReport. Flag means that the sender's disk is trusted, and Epoch is the value of its Token.
+	// MessagePoll asks for a MessageReport. Flag means that the sender's disk is trusted, and Epoch is the value of its ShutdownToken.
 	// Position is prePollMark in a pre-poll.
 	MessagePoll
 	// MessageReport carries the term, the durable log end in Position, Commit, Memberships (the last known to be committed,
@@ -41,8 +41,8 @@ const (
 	MessageReport
 	// MessageDistrust says that the lineage in Nonce is lower than the recorded one, in Epoch.
 	MessageDistrust
-	// MessageToken leaves the value in Nonce with the receiver, whose lineage must be Epoch. With Flag it acknowledges that.
-	MessageToken
+	// MessageShutdownToken leaves the value in Nonce with the receiver, whose lineage must be Epoch. With Flag it acknowledges that.
+	MessageShutdownToken
 	messageKindCount
 )
 
@@ -52,8 +52,8 @@ const (
 	reportHasLostData uint64 = 1 << iota
 	// reportIsProvisional means that the reporter's own token is not void, so that it could forget this report without a poll.
 	reportIsProvisional
-	// reportRedeemsToken means that the poll presented a valid token.
-	reportRedeemsToken
+	// reportRedeemsShutdownToken means that the poll presented a valid token.
+	reportRedeemsShutdownToken
 	// reportIsFromLeader means that the reporter leads, and has committed an entry of its term.
 	reportIsFromLeader
 )

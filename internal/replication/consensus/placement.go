@@ -72,7 +72,7 @@ func (r *Replica) awaitsPlacement() bool {
 
 // needsPlacement is false if a majority of the voters of each reported membership report from trusted disks: one of those holds any later one.
 func (r *Replica) needsPlacement() bool {
-	if !r.IsPolling() || r.recovery.isPlacementConfirmed || r.recovery.isVouched || r.awaitsOnlyTokenHolder() {
+	if !r.IsPolling() || r.recovery.isPlacementConfirmed || r.recovery.isVouched || r.awaitsOnlyShutdownTokenHolder() {
 		return false
 	}
 	return slices.ContainsFunc(r.listReportedMemberships(), func(membership Membership) bool {

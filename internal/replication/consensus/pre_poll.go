@@ -24,7 +24,7 @@ func (r *Replica) canEndPrePoll() bool {
 	hasAnswered := func(id topology.ReplicaID) bool {
 		return slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.from.Node() == id.Node() })
 	}
-	if r.recovery.isVouched || hasAnswered(r.TokenHolder()) {
+	if r.recovery.isVouched || hasAnswered(r.ShutdownTokenHolder()) {
 		return true
 	}
 	isSilent := func(id topology.ReplicaID) bool { return id.Node() != r.id.Node() && !hasAnswered(id) }

@@ -31,8 +31,8 @@ type recovery struct {
 	isVouched bool
 	// needsOnlyCommit means that the operator has done so after the poll. floor is then reportedCommit.
 	needsOnlyCommit bool
-	// redeemer is the holder that has confirmed this replica's token, or zero.
-	redeemer topology.ReplicaID
+	// confirmingPeer is the holder that has confirmed this replica's token, or zero.
+	confirmingPeer topology.ReplicaID
 }
 
 // report is one peer's answer to a poll.
@@ -67,7 +67,7 @@ func (r *Replica) startRecovery(loss DataLoss) {
 	r.hard.Recovering = true
 	r.hard.DataLoss = max(r.hard.DataLoss, loss)
 	// An old disk may hold tokens that this replica has voided since.
-	r.hard.PeerTokens = nil
+	r.hard.PeerShutdownTokens = nil
 	r.claims = nil
 	r.hardChanged = true
 	r.recovery = &recovery{isPolling: true, prePoll: &prePoll{}}
@@ -85,7 +85,7 @@ func (r *Replica) endRecovery() {
 	r.hard.Recovering = false
 	r.hard.DataLoss = LossUnproven
 	r.hard.Machine = r.config.Machine
-	r.hard.OwnToken = Token{}
+	r.hard.OwnShutdownToken = ShutdownToken{}
 	r.hardChanged = true
 }
 
@@ -95,7 +95,7 @@ func (r *Replica) tickRecovery() {
 	case r.now < state.nextPoll:
 	case state.isPolling && !r.IsMajorityLost():
 		r.pollAwaited()
-		if r.awaitsPlacement() || state.redeemer != 0 {
+		if r.awaitsPlacement() || state.confirmingPeer != 0 {
 			// Reporters that have recovered since then make the placement unnecessary, and count for the token.
 			for _, previous := range state.reports {
 				if previous.isRecovering {
@@ -130,7 +130,7 @@ func (r *Replica) sendPoll(to topology.ReplicaID) {
 	}
 	isQueued := func(m Message) bool { return m.Kind == MessagePoll && m.To == to }
 	r.messagesAfterSync = slices.DeleteFunc(r.messagesAfterSync, isQueued)
-	poll := Message{Kind: MessagePoll, Flag: !r.hard.Recovering, To: to, Nonce: r.recovery.nonce, Epoch: r.hard.OwnToken.Value}
+	poll := Message{Kind: MessagePoll, Flag: !r.hard.Recovering, To: to, Nonce: r.recovery.nonce, Epoch: r.hard.OwnShutdownToken.Value}
 	if r.isPrePolling() {
 		poll.Position = prePollMark
 	}
@@ -197,8 +197,8 @@ func (r *Replica) AwaitedPeers() []topology.ReplicaID {
 	if r.recovery == nil {
 		return nil
 	}
-	if r.awaitsOnlyTokenHolder() {
-		return []topology.ReplicaID{r.TokenHolder()}
+	if r.awaitsOnlyShutdownTokenHolder() {
+		return []topology.ReplicaID{r.ShutdownTokenHolder()}
 	}
 	if !r.needsPlacement() {
 		return r.listUnreportedMembers()
@@ -270,11 +270,11 @@ func (r *Replica) buildReport(poll *Message) Message {
 	if r.hard.DataLoss != LossUnproven {
 		flags |= reportHasLostData
 	}
-	if r.hard.OwnToken != (Token{}) {
+	if r.hard.OwnShutdownToken != (ShutdownToken{}) {
 		flags |= reportIsProvisional
 	}
 	if r.canRedeem(poll) {
-		flags |= reportRedeemsToken
+		flags |= reportRedeemsShutdownToken
 	}
 	return r.address(Message{
 		Kind: MessageReport, Flag: r.hard.Recovering, To: poll.From, Nonce: poll.Nonce, Epoch: flags,
@@ -300,10 +300,10 @@ func (r *Replica) handleReport(m *Message) {
 		r.addReport(m)
 		return
 	}
-	if m.From == r.TokenHolder() {
+	if m.From == r.ShutdownTokenHolder() {
 		r.handleHolderReport(m)
 	} else if r.showsHolderRemoved(m) {
-		r.forgetOwnToken()
+		r.forgetOwnShutdownToken()
 	}
 	if r.hard.Recovering && m.Epoch&reportIsProvisional == 0 {
 		r.addReport(m)
@@ -333,7 +333,7 @@ func (r *Replica) evaluateReports() {
 	if r.isPrePolling() {
 		return
 	}
-	if r.isTokenRedeemed() {
+	if r.isShutdownTokenRedeemed() {
 		r.endRecovery()
 		return
 	}
@@ -363,7 +363,7 @@ func (r *Replica) evaluateReports() {
 	}
 	state.floor = floor
 	// A holder that is no longer a member can redeem nothing that counts.
-	r.hard.OwnToken = Token{}
+	r.hard.OwnShutdownToken = ShutdownToken{}
 	if r.hard.Term == 0 && floor.Index > 0 {
 		r.hard.DataLoss = LossProven
 	}
@@ -393,7 +393,7 @@ func (r *Replica) isConfirmedLearner() bool {
 			trusted = append(trusted, report.from)
 		}
 	}
-	return leaderTerm > 0 && leaderTerm == term && r.TokenHolder() == 0 && !slices.ContainsFunc(memberships, func(m Membership) bool {
+	return leaderTerm > 0 && leaderTerm == term && r.ShutdownTokenHolder() == 0 && !slices.ContainsFunc(memberships, func(m Membership) bool {
 		return m.IsVoter(r.id) || len(m.Voters)%2 == 0 || !m.hasMajority(trusted)
 	})
 }

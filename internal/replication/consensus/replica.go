@@ -78,8 +78,8 @@ func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state Dur
 		r.revertForcedRecovery()
 	case r.hard.Recovering:
 		r.startRecovery(r.hard.DataLoss)
-	case r.hard.OwnToken != Token{}:
-		r.awaitTokenHolder()
+	case r.hard.OwnShutdownToken != ShutdownToken{}:
+		r.awaitShutdownTokenHolder()
 	default:
 		r.hard.Machine = config.Machine
 		r.confirmation = &confirmation{nonce: config.Random.Uint64()}
@@ -188,12 +188,12 @@ func (r *Replica) HandleMessage(m *Message) {
 	if r.IsForcedRecoveryPending() || r.isWithholdingReports && m.Kind == MessagePoll {
 		return
 	}
-	if r.isFrozen() && m.Kind != MessageToken {
+	if r.isFrozen() && m.Kind != MessageShutdownToken {
 		return
 	}
 	switch m.Kind {
-	case MessageToken:
-		r.handleToken(m)
+	case MessageShutdownToken:
+		r.handleShutdownToken(m)
 		return
 	case MessagePoll:
 		r.handlePoll(m)

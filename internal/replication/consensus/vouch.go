@@ -7,12 +7,12 @@ import (
 
 // Reasons for which Vouch is refused.
 var (
-	ErrDiskEmpty    = errors.New("its disk is empty")
-	ErrOnlyRestored = errors.New("its disk holds only the restored backup")
-	ErrDiskLostData = errors.New("its disk is an old copy, was emptied or is damaged")
-	ErrOtherMachine = errors.New("its disk last ran on another machine, where a copy of it could still start")
-	ErrLacksCommit  = errors.New("it lacks a committed write, and so does another replica, so that one of their disks is an old copy")
-	ErrTokenHeld    = errors.New("it left a shutdown token with a node that has not answered, where an old copy of its disk could redeem it")
+	ErrDiskEmpty         = errors.New("its disk is empty")
+	ErrOnlyRestored      = errors.New("its disk holds only the restored backup")
+	ErrDiskLostData      = errors.New("its disk is an old copy, was emptied or is damaged")
+	ErrOtherMachine      = errors.New("its disk last ran on another machine, where a copy of it could still start")
+	ErrLacksCommit       = errors.New("it lacks a committed write, and so does another replica, so that one of their disks is an old copy")
+	ErrShutdownTokenHeld = errors.New("it left a shutdown token with a node that has not answered, where an old copy of its disk could redeem it")
 )
 
 // CheckVouch returns the reason why the operator's word cannot end the recovery, or nil.
@@ -28,8 +28,8 @@ func (r *Replica) CheckVouch() error {
 		return ErrDiskLostData
 	case r.hard.Machine != 0 && r.hard.Machine != r.config.Machine:
 		return ErrOtherMachine
-	case r.TokenHolder() != 0:
-		return ErrTokenHeld
+	case r.ShutdownTokenHolder() != 0:
+		return ErrShutdownTokenHeld
 	case r.isCommitMissingFromMajority():
 		return ErrLacksCommit
 	}

@@ -23,8 +23,8 @@ func (c *testCluster) stopAndRemoveHolder() DurableState {
 	c.nodes[B].BeginShutdown()
 	c.run(B, C)
 	disk := c.stop(B, A, C, D)
-	if disk.HardState.OwnToken.Replica != C {
-		c.t.Fatalf("the holder is %v, expected %v", disk.HardState.OwnToken.Replica, C)
+	if disk.HardState.OwnShutdownToken.Replica != C {
+		c.t.Fatalf("the holder is %v, expected %v", disk.HardState.OwnShutdownToken.Replica, C)
 	}
 	c.tick(2, A, D, E)
 	c.proposeChange(A, Remove, C)

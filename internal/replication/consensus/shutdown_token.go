@@ -6,10 +6,10 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
-// Token lets a replica that stopped cleanly prove to one peer, once, that its disk is current. The owner syncs the value
+// ShutdownToken lets a replica that stopped cleanly prove to one peer, once, that its disk is current. The owner syncs the value
 // and the holder's name as its last write, and promises nothing more until the holder has durably voided the token.
 // So a disk that has the value of a token which is not void has everything that its replica ever promised.
-type Token struct {
+type ShutdownToken struct {
 	// Replica is the holder in the owner's state, and the owner in the holder's.
 	Replica topology.ReplicaID
 	Value   uint64
@@ -17,7 +17,7 @@ type Token struct {
 
 // claim is a voided token, which only the process that has lineage may redeem.
 type claim struct {
-	Token
+	ShutdownToken
 	lineage uint64
 }
 
@@ -42,7 +42,7 @@ func (r *Replica) BeginShutdown() {
 		return
 	}
 	r.shutdown = &shutdown{nonce: r.config.Random.Uint64(), silenceDeadline: r.now + r.config.ElectionTicks/2, holderDeadline: r.computeHolderDeadline()}
-	r.shutdown.isDone = !r.needsToken()
+	r.shutdown.isDone = !r.needsShutdownToken()
 	r.tickShutdown()
 }
 
@@ -53,8 +53,8 @@ func (r *Replica) computeHolderDeadline() uint64 {
 // IsShutdownDone reports whether the steps that BeginShutdown started have ended.
 func (r *Replica) IsShutdownDone() bool { return r.shutdown != nil && r.shutdown.isDone }
 
-// needsToken reports whether the poll after a reboot would await a member that has not answered.
-func (r *Replica) needsToken() bool {
+// needsShutdownToken reports whether the poll after a reboot would await a member that has not answered.
+func (r *Replica) needsShutdownToken() bool {
 	return r.recovery == nil && r.Membership().Contains(r.id) && len(r.listSilentMembers()) > 0
 }
 
@@ -64,10 +64,10 @@ func (r *Replica) listSilentMembers() []topology.ReplicaID {
 	})
 }
 
-// chooseTokenHolder returns a voter with which the token could be redeemed now, or zero.
-func (r *Replica) chooseTokenHolder() topology.ReplicaID {
+// chooseShutdownTokenHolder returns a voter with which the token could be redeemed now, or zero.
+func (r *Replica) chooseShutdownTokenHolder() topology.ReplicaID {
 	trusted := r.shutdown.trustedResponders
-	if !r.needsToken() || !r.Membership().hasMajority(append(slices.Clip(trusted), r.id)) {
+	if !r.needsShutdownToken() || !r.Membership().hasMajority(append(slices.Clip(trusted), r.id)) {
 		return 0
 	}
 	for _, id := range trusted {
@@ -85,21 +85,21 @@ func (r *Replica) tickShutdown() {
 	switch {
 	case state.isDone:
 	case r.now < state.holderDeadline && state.isFrozen:
-		r.sendToken()
-	case r.now < state.silenceDeadline, r.now < state.holderDeadline && r.chooseTokenHolder() == 0:
+		r.sendShutdownToken()
+	case r.now < state.silenceDeadline, r.now < state.holderDeadline && r.chooseShutdownTokenHolder() == 0:
 		for _, id := range r.listSilentMembers() {
 			r.send(Message{Kind: MessagePoll, Flag: true, To: id, Nonce: state.nonce})
 		}
-	case state.isFrozen || r.chooseTokenHolder() == 0:
+	case state.isFrozen || r.chooseShutdownTokenHolder() == 0:
 		state.isDone = true
 	default:
 		state.isFrozen = true
 		state.holderDeadline = r.computeHolderDeadline()
 		r.becomeFollower(r.hard.Term, 0)
 		r.unansweredPolls = nil
-		r.hard.OwnToken = Token{r.chooseTokenHolder(), r.config.Random.Uint64() | 1}
+		r.hard.OwnShutdownToken = ShutdownToken{r.chooseShutdownTokenHolder(), r.config.Random.Uint64() | 1}
 		r.hardChanged = true
-		r.sendToken()
+		r.sendShutdownToken()
 	}
 }
 
@@ -112,20 +112,20 @@ func (r *Replica) handleShutdownReport(m *Message) {
 	if !m.Flag {
 		state.trustedResponders = append(state.trustedResponders, m.From)
 	}
-	state.isDone = state.isDone || !r.needsToken()
+	state.isDone = state.isDone || !r.needsShutdownToken()
 }
 
-// sendToken names the holder's lineage, because a holder that has recovered since may have forgotten that it voided the token.
-func (r *Replica) sendToken() {
-	token := r.hard.OwnToken
+// sendShutdownToken names the holder's lineage, because a holder that has recovered since may have forgotten that it voided the token.
+func (r *Replica) sendShutdownToken() {
+	token := r.hard.OwnShutdownToken
 	holderLineage := r.recordLineage(Lineage{Replica: token.Replica})
-	r.sendAfterSync(Message{Kind: MessageToken, To: token.Replica, Nonce: token.Value, Epoch: holderLineage})
+	r.sendAfterSync(Message{Kind: MessageShutdownToken, To: token.Replica, Nonce: token.Value, Epoch: holderLineage})
 }
 
-// handleToken stores a token. Each start of its owner raises the owner's lineage, so a late copy of the message is refused.
-func (r *Replica) handleToken(m *Message) {
+// handleShutdownToken stores a token. Each start of its owner raises the owner's lineage, so a late copy of the message is refused.
+func (r *Replica) handleShutdownToken(m *Message) {
 	if m.Flag {
-		if r.shutdown != nil && r.hard.OwnToken == (Token{m.From, m.Nonce}) {
+		if r.shutdown != nil && r.hard.OwnShutdownToken == (ShutdownToken{m.From, m.Nonce}) {
 			r.shutdown.isDone = true
 		}
 		return
@@ -137,81 +137,83 @@ func (r *Replica) handleToken(m *Message) {
 	if !isAccepted {
 		return
 	}
-	r.hard.PeerTokens = append(r.listTokensOfOthers(m.From), Token{m.From, m.Nonce})
+	r.hard.PeerShutdownTokens = append(r.listShutdownTokensOfOthers(m.From), ShutdownToken{m.From, m.Nonce})
 	r.hardChanged = true
-	r.sendAfterSync(Message{Kind: MessageToken, Flag: true, To: m.From, Nonce: m.Nonce})
+	r.sendAfterSync(Message{Kind: MessageShutdownToken, Flag: true, To: m.From, Nonce: m.Nonce})
 }
 
-func (r *Replica) listTokensOfOthers(owner topology.ReplicaID) []Token {
-	return slices.DeleteFunc(slices.Clone(r.hard.PeerTokens), func(token Token) bool { return token.Replica == owner })
+func (r *Replica) listShutdownTokensOfOthers(owner topology.ReplicaID) []ShutdownToken {
+	return slices.DeleteFunc(slices.Clone(r.hard.PeerShutdownTokens), func(token ShutdownToken) bool { return token.Replica == owner })
 }
 
-// voidToken runs when the owner's recorded lineage rises. The claim is not durable: without it the owner awaits every member.
-func (r *Replica) voidToken(owner Lineage) {
+// voidShutdownToken runs when the owner's recorded lineage rises. The claim is not durable: without it the owner awaits every member.
+func (r *Replica) voidShutdownToken(owner Lineage) {
 	r.claims = slices.DeleteFunc(r.claims, func(other claim) bool { return other.Replica == owner.Replica })
-	for _, token := range r.hard.PeerTokens {
+	for _, token := range r.hard.PeerShutdownTokens {
 		if token.Replica == owner.Replica {
 			r.claims = append(r.claims, claim{token, owner.Number})
-			r.hard.PeerTokens = r.listTokensOfOthers(owner.Replica)
+			r.hard.PeerShutdownTokens = r.listShutdownTokensOfOthers(owner.Replica)
 		}
 	}
 }
 
 // canRedeem reports whether poll presents the token that its sender's present lineage has voided.
 func (r *Replica) canRedeem(poll *Message) bool {
-	return r.recovery == nil && slices.Contains(r.claims, claim{Token{poll.From, poll.Epoch}, poll.Lineage})
+	return r.recovery == nil && slices.Contains(r.claims, claim{ShutdownToken{poll.From, poll.Epoch}, poll.Lineage})
 }
 
-// TokenHolder returns the peer whose report this replica needs before anything else, or zero.
-func (r *Replica) TokenHolder() topology.ReplicaID {
+// ShutdownTokenHolder returns the peer whose report this replica needs before anything else, or zero.
+func (r *Replica) ShutdownTokenHolder() topology.ReplicaID {
 	if r.recovery == nil {
 		return 0
 	}
-	return r.hard.OwnToken.Replica
+	return r.hard.OwnShutdownToken.Replica
 }
 
-// awaitTokenHolder starts a replica that has a valid witness and has left a token. Its disk stays
+// awaitShutdownTokenHolder starts a replica that has a valid witness and has left a token. Its disk stays
 // trusted, but an old copy of it could redeem the token, so the holder must void that first.
-func (r *Replica) awaitTokenHolder() {
+func (r *Replica) awaitShutdownTokenHolder() {
 	r.hard.Lineage++
 	r.recovery = &recovery{isPolling: true, nonce: r.config.Random.Uint64()}
 	r.pollAwaited()
 }
 
-// awaitsOnlyTokenHolder reports whether awaitTokenHolder started the present recovery.
-func (r *Replica) awaitsOnlyTokenHolder() bool { return r.recovery != nil && !r.hard.Recovering }
+// awaitsOnlyShutdownTokenHolder reports whether awaitShutdownTokenHolder started the present recovery.
+func (r *Replica) awaitsOnlyShutdownTokenHolder() bool {
+	return r.recovery != nil && !r.hard.Recovering
+}
 
 // handleHolderReport takes a report that follows the holder's sync of the voided token.
 func (r *Replica) handleHolderReport(m *Message) {
 	switch {
-	case m.Epoch&reportRedeemsToken != 0 && r.hard.DataLoss == LossUnproven:
-		r.recovery.redeemer = m.From
-		r.forgetOwnToken()
+	case m.Epoch&reportRedeemsShutdownToken != 0 && r.hard.DataLoss == LossUnproven:
+		r.recovery.confirmingPeer = m.From
+		r.forgetOwnShutdownToken()
 	case m.Epoch&reportIsProvisional != 0 && !m.Flag && r.hard.Recovering:
 		// The holder awaits its own holder, and may redeem the token afterwards.
 	default:
-		r.forgetOwnToken()
+		r.forgetOwnShutdownToken()
 	}
 }
 
 // showsHolderRemoved reports whether a report's committed membership follows this replica's and lacks the holder.
 func (r *Replica) showsHolderRemoved(m *Message) bool {
 	committed := m.Memberships[0]
-	return r.TokenHolder() != 0 && r.committedMembership().Position.IsOlderThan(committed.Position) && !committed.Contains(r.TokenHolder())
+	return r.ShutdownTokenHolder() != 0 && r.committedMembership().Position.IsOlderThan(committed.Position) && !committed.Contains(r.ShutdownTokenHolder())
 }
 
-// forgetOwnToken runs once no copy of this disk can redeem the token.
-func (r *Replica) forgetOwnToken() {
-	r.hard.OwnToken = Token{}
+// forgetOwnShutdownToken runs once no copy of this disk can redeem the token.
+func (r *Replica) forgetOwnShutdownToken() {
+	r.hard.OwnShutdownToken = ShutdownToken{}
 	r.hardChanged = true
-	if r.awaitsOnlyTokenHolder() {
+	if r.awaitsOnlyShutdownTokenHolder() {
 		r.endRecovery()
 	}
 }
 
-// isTokenRedeemed reports whether the holder has redeemed the token, and has been a voter ever since it took it. Another copy of this replica
+// isShutdownTokenRedeemed reports whether the holder has redeemed the token, and has been a voter ever since it took it. Another copy of this replica
 // can have recovered without voiding the token only after the holder's removal. That would have committed without this replica, so on one of the reporters.
-func (r *Replica) isTokenRedeemed() bool {
+func (r *Replica) isShutdownTokenRedeemed() bool {
 	trusted := []topology.ReplicaID{r.id}
 	for _, report := range r.recovery.reports {
 		if !report.isRecovering {
@@ -219,6 +221,6 @@ func (r *Replica) isTokenRedeemed() bool {
 		}
 	}
 	return !slices.ContainsFunc(r.listReportedMemberships(), func(membership Membership) bool {
-		return !membership.IsVoter(r.recovery.redeemer) || !membership.hasMajority(trusted)
+		return !membership.IsVoter(r.recovery.confirmingPeer) || !membership.hasMajority(trusted)
 	})
 }

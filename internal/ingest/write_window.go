@@ -7,28 +7,28 @@ import (
 )
 
 const (
-	// windowSlack is the queueing delay that a full window adds to twice the unloaded commit latency.
+	// windowSlack is the queueing delay that a full write window adds to twice the unloaded commit latency.
 	windowSlack = 100 * time.Millisecond
 	// backfillWindowSlack is the same for backfill, which should add little delay to live writes.
 	backfillWindowSlack = 30 * time.Millisecond
 	// maxWindowDelay keeps the commit latency well below the request timeout.
 	maxWindowDelay = time.Second
-	// The least window is about 40 ms of work for each core.
+	// The least write window is about 40 ms of work for each core.
 	minWindowBytesPerCore = 512 << 10
 	maxWindowCores        = 8
 	leastLatencyRiseTime  = 20 * time.Second
 	minWindowScale        = 1.0 / 16
 )
 
-// commitWindow sizes the bytes of parts that may wait for their commit. More would not
+// writeWindow sizes the bytes of parts that may wait for their commit. More would not
 // commit sooner, and would make every request time out (journal/overload.md).
 //
 // As in TCP's BBR, the size is the recent commit rate times a delay that follows the unloaded
 // commit latency. So it adapts to the processors, disks and network of the whole cluster.
-// If one leader is the bottleneck, its parts alone fill the window and wait longer than that
-// delay; scale then shrinks the window. If one shard is, shardScale shrinks only the limit
+// If one leader is the bottleneck, its parts alone fill the write window and wait longer than that
+// delay; scale then shrinks the write window. If one shard is, shardScale shrinks only the limit
 // per shard. Shards that commit nothing affect neither.
-type commitWindow struct {
+type writeWindow struct {
 	minBytes                             int64
 	sizeBytes, backfillBytes, shardBytes atomic.Int64
 	// submittedBytes is the size of all writes in the engine, finished parts included.
@@ -63,8 +63,8 @@ func (s latencySample) adjustScale(scale, delay float64) float64 {
 	return min(max(scale*min(max(ratio, 0.75), 1.5), minWindowScale), 1)
 }
 
-func newCommitWindow(coreCount int) *commitWindow {
-	window := &commitWindow{minBytes: int64(min(coreCount, maxWindowCores)) * minWindowBytesPerCore, scale: 1, shardScale: 1}
+func newWriteWindow(coreCount int) *writeWindow {
+	window := &writeWindow{minBytes: int64(min(coreCount, maxWindowCores)) * minWindowBytesPerCore, scale: 1, shardScale: 1}
 	window.resize()
 	return window
 }
@@ -76,11 +76,11 @@ type submission struct {
 	hasBusyShard              bool
 }
 
-func (w *commitWindow) beginWrite(sizeBytes int64, hasBusyShard bool) submission {
+func (w *writeWindow) beginWrite(sizeBytes int64, hasBusyShard bool) submission {
 	return submission{time.Now(), sizeBytes, w.submittedBytes.Add(sizeBytes) - sizeBytes, hasBusyShard}
 }
 
-func (w *commitWindow) endWrite(write submission, now time.Time, committedBytes int64, isOverloaded bool) {
+func (w *writeWindow) endWrite(write submission, now time.Time, committedBytes int64, isOverloaded bool) {
 	otherBytes := max(write.precedingBytes, w.submittedBytes.Add(-write.sizeBytes))
 	if committedBytes == 0 {
 		return
@@ -118,12 +118,12 @@ func (w *commitWindow) endWrite(write submission, now time.Time, committedBytes 
 	w.resize()
 }
 
-// computeDelay returns the seconds of commits that fill a window.
-func (w *commitWindow) computeDelay(slack time.Duration) float64 {
+// computeDelay returns the seconds of commits that fill a write window.
+func (w *writeWindow) computeDelay(slack time.Duration) float64 {
 	return min(2*w.unloadedLatency+slack, maxWindowDelay).Seconds()
 }
 
-func (w *commitWindow) resize() {
+func (w *writeWindow) resize() {
 	unscaledBytes := max(w.bytesPerSecond*w.computeDelay(windowSlack), float64(w.minBytes))
 	w.sizeBytes.Store(int64(w.scale * unscaledBytes))
 	w.shardBytes.Store(int64(max(w.shardScale, w.scale/shardShareDivisor) * unscaledBytes))

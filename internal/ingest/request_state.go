@@ -12,9 +12,9 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
-// batch is the state of one request. Parsers append rows in line order to one
+// requestState is the state of one request. Parsers append rows in line order to one
 // staging buffer, and splitRows then copies them into one command per destination.
-type batch struct {
+type requestState struct {
 	reservation
 	rejections
 	writer *Writer
@@ -58,7 +58,7 @@ type batch struct {
 	parts           []replica.Part
 	// These are set from admitParts to endSubmission.
 	shardCharges      []shardCharge
-	hasBusyShard      bool // One has more than its share of the window.
+	hasBusyShard      bool // One has more than its share of the write window.
 	holdsBackfillTurn bool // The request counts in flowControl.backfillWriteCount.
 
 	// The scratch memory of learnResolutions.
@@ -70,13 +70,13 @@ type batch struct {
 	binaryParts   []binaryPart
 }
 
-// rowRecord describes one row of batch.rows.
+// rowRecord describes one row of requestState.rows.
 type rowRecord struct {
 	destination  destinationIndex
 	sizeBytes    uint32
 	line         uint32
 	readingCount uint32
-	hashIndex    int32            // The index in batch.namedHashes, or -1 for a numbered row.
+	hashIndex    int32            // The index in requestState.namedHashes, or -1 for a numbered row.
 	next         int32            // The next record of the same destination, or -1.
 	nameChecksum row.NameChecksum // Zero for a named row.
 }
@@ -88,176 +88,176 @@ var (
 
 // checkTimestamp accounts for the timestamp of an otherwise valid row. A refused
 // row counts too, so that retries agree on key.MaxTimestamp when the floor moves.
-func (b *batch) checkTimestamp(timestamp int64) *lineProblem {
-	b.key.MaxTimestamp = max(b.key.MaxTimestamp, timestamp)
-	if timestamp < b.retentionFloor {
-		b.requiredFloor = max(b.requiredFloor, timestamp+1)
+func (r *requestState) checkTimestamp(timestamp int64) *lineProblem {
+	r.key.MaxTimestamp = max(r.key.MaxTimestamp, timestamp)
+	if timestamp < r.retentionFloor {
+		r.requiredFloor = max(r.requiredFloor, timestamp+1)
 		return retentionProblem
 	}
 	return nil
 }
 
 // addRow accepts extended, which is rows and one more row.
-func (b *batch) addRow(extended []byte, destination destinationIndex, line, readingCount int) {
+func (r *requestState) addRow(extended []byte, destination destinationIndex, line, readingCount int) {
 	// A composite literal would be built on the stack and copied, and that copy stalls on its narrow stores.
-	b.records = append(b.records, rowRecord{})
-	record := &b.records[len(b.records)-1]
+	r.records = append(r.records, rowRecord{})
+	record := &r.records[len(r.records)-1]
 	record.destination = destination
-	record.sizeBytes = uint32(len(extended) - len(b.rows))
+	record.sizeBytes = uint32(len(extended) - len(r.rows))
 	record.line = uint32(line)
 	record.readingCount = uint32(readingCount)
 	record.hashIndex = -1
 	record.next = -1
-	b.readingCount += readingCount
-	b.rows = extended
+	r.readingCount += readingCount
+	r.rows = extended
 }
 
 // addNamedRow is addRow for a named row with the given source key and spelling.
-func (b *batch) addNamedRow(extended, sourceKey []byte, hash sourceHash, line, readingCount int) {
+func (r *requestState) addNamedRow(extended, sourceKey []byte, hash sourceHash, line, readingCount int) {
 	destination := noDestination
-	if key := b.writer.layout.FindKey(sourceKey); key == (sharding.Key{}) {
-		destination = b.useDestination(b.writer.layout.HashSource(sourceKey))
+	if key := r.writer.layout.FindKey(sourceKey); key == (sharding.Key{}) {
+		destination = r.useDestination(r.writer.layout.HashSource(sourceKey))
 	} else {
-		demand := b.demands.AddRow(key, readingCount, row.Row(extended[len(b.rows):]).Timestamp())
-		b.unroutedRows = append(b.unroutedRows, unroutedRow{record: int32(len(b.records)), demand: int32(demand)})
+		demand := r.demands.AddRow(key, readingCount, row.Row(extended[len(r.rows):]).Timestamp())
+		r.unroutedRows = append(r.unroutedRows, unroutedRow{record: int32(len(r.records)), demand: int32(demand)})
 	}
-	b.addRow(extended, destination, line, readingCount)
-	b.records[len(b.records)-1].hashIndex = int32(len(b.namedHashes))
-	b.namedHashes = append(b.namedHashes, hash)
+	r.addRow(extended, destination, line, readingCount)
+	r.records[len(r.records)-1].hashIndex = int32(len(r.namedHashes))
+	r.namedHashes = append(r.namedHashes, hash)
 }
 
 // checkProgress is called before each row, with the position in the input.
-func (b *batch) checkProgress(position int) error {
-	if position < b.nextYield && len(b.rows) < b.rowsLimit {
+func (r *requestState) checkProgress(position int) error {
+	if position < r.nextYield && len(r.rows) < r.rowsLimit {
 		return nil
 	}
-	return b.renewResources(position)
+	return r.renewResources(position)
 }
 
 var errRowsSize = newError(TooLarge, "the request exceeds the limit of %d bytes of binary rows; send smaller batches", maxRowsBytes)
 
-func (b *batch) renewResources(position int) error {
-	if err := b.checkUncachedLimits(); err != nil {
+func (r *requestState) renewResources(position int) error {
+	if err := r.checkUncachedLimits(); err != nil {
 		return err
 	}
-	if len(b.rows) >= b.rowsLimit {
-		if err := b.extendStaging(); err != nil {
+	if len(r.rows) >= r.rowsLimit {
+		if err := r.extendStaging(); err != nil {
 			return err
 		}
 	}
-	if position < b.nextYield {
+	if position < r.nextYield {
 		return nil
 	}
-	b.nextYield = position + yieldBytes
-	if err := b.setBackfill(b.hasOnlyOldReadings()); err != nil {
+	r.nextYield = position + yieldBytes
+	if err := r.setBackfill(r.hasOnlyOldReadings()); err != nil {
 		return err
 	}
-	return b.yieldSlot()
+	return r.yieldSlot()
 }
 
 // stagingChunkBytes is the size from which the staging buffer no longer doubles, which would take three times the size of the rows.
 const stagingChunkBytes = 1 << 20
 
 // extendStaging makes room for more rows.
-func (b *batch) extendStaging() error {
-	isInStaging := unsafe.SliceData(b.rows) == unsafe.SliceData(b.staging)
-	if !isInStaging || cap(b.staging) < stagingChunkBytes {
-		return b.growStaging(max(len(b.rows), min(2*len(b.rows), stagingChunkBytes)))
+func (r *requestState) extendStaging() error {
+	isInStaging := unsafe.SliceData(r.rows) == unsafe.SliceData(r.staging)
+	if !isInStaging || cap(r.staging) < stagingChunkBytes {
+		return r.growStaging(max(len(r.rows), min(2*len(r.rows), stagingChunkBytes)))
 	}
-	b.stagedChunks = append(b.stagedChunks, b.rows)
-	b.stagedChunkBytes += len(b.rows)
-	b.rows = nil
-	b.staging = nil
-	return b.growStaging(stagingChunkBytes)
+	r.stagedChunks = append(r.stagedChunks, r.rows)
+	r.stagedChunkBytes += len(r.rows)
+	r.rows = nil
+	r.staging = nil
+	return r.growStaging(stagingChunkBytes)
 }
 
-func (b *batch) sumStagedBytes() int { return b.stagedChunkBytes + len(b.rows) }
+func (r *requestState) sumStagedBytes() int { return r.stagedChunkBytes + len(r.rows) }
 
 // visitStagedRows calls visit for each row, in line order.
-func (b *batch) visitStagedRows(visit func(record *rowRecord, encoded []byte)) {
+func (r *requestState) visitStagedRows(visit func(record *rowRecord, encoded []byte)) {
 	index := 0
 	visitChunk := func(rows []byte) {
 		for ; len(rows) > 0; index++ {
-			record := &b.records[index]
+			record := &r.records[index]
 			visit(record, rows[:record.sizeBytes])
 			rows = rows[record.sizeBytes:]
 		}
 	}
-	for _, chunk := range b.stagedChunks {
+	for _, chunk := range r.stagedChunks {
 		visitChunk(chunk)
 	}
-	visitChunk(b.rows)
+	visitChunk(r.rows)
 }
 
-func (b *batch) freeStaging() {
-	for _, chunk := range b.stagedChunks {
-		b.freeBuffer(chunk)
+func (r *requestState) freeStaging() {
+	for _, chunk := range r.stagedChunks {
+		r.freeBuffer(chunk)
 	}
-	b.freeBuffer(b.staging)
-	b.stagedChunks = nil
-	b.stagedChunkBytes = 0
-	b.rows = nil
-	b.staging = nil
+	r.freeBuffer(r.staging)
+	r.stagedChunks = nil
+	r.stagedChunkBytes = 0
+	r.rows = nil
+	r.staging = nil
 }
 
 // growStaging moves rows to a buffer of at least size bytes. An eighth stays spare, so a
 // line outgrows the buffer only if the line is large enough to amortize the copy.
-func (b *batch) growStaging(size int) error {
-	if b.sumStagedBytes() >= maxRowsBytes {
+func (r *requestState) growStaging(size int) error {
+	if r.sumStagedBytes() >= maxRowsBytes {
 		return errRowsSize
 	}
-	grown, err := b.allocateBuffer(size)
+	grown, err := r.allocateBuffer(size)
 	if err != nil {
 		return err
 	}
-	b.rows = append(grown, b.rows...)
-	b.freeBuffer(b.staging)
-	b.staging = grown
-	b.rowsLimit = cap(grown) / 8 * 7
+	r.rows = append(grown, r.rows...)
+	r.freeBuffer(r.staging)
+	r.staging = grown
+	r.rowsLimit = cap(grown) / 8 * 7
 	return nil
 }
 
-func (b *batch) hasOnlyOldReadings() bool {
-	return b.readingCount > 0 && b.key.MaxTimestamp < time.Now().Add(-backfillAge).UnixNano()
+func (r *requestState) hasOnlyOldReadings() bool {
+	return r.readingCount > 0 && r.key.MaxTimestamp < time.Now().Add(-backfillAge).UnixNano()
 }
 
-// demandBytes is about the memory of one element of batch.demands, with its route.
+// demandBytes is about the memory of one element of requestState.demands, with its route.
 const demandBytes = 128
 
-func (b *batch) recordBytes() int {
-	return len(b.records)*int(unsafe.Sizeof(rowRecord{})) + len(b.namedHashes)*int(unsafe.Sizeof(sourceHash{})) +
-		len(b.unroutedRows)*int(unsafe.Sizeof(unroutedRow{})) + b.demands.Len()*demandBytes
+func (r *requestState) recordBytes() int {
+	return len(r.records)*int(unsafe.Sizeof(rowRecord{})) + len(r.namedHashes)*int(unsafe.Sizeof(sourceHash{})) +
+		len(r.unroutedRows)*int(unsafe.Sizeof(unroutedRow{})) + r.demands.Len()*demandBytes
 }
 
-// maxPooledBytes is the size of each scratch slice above which a batch is not reused.
+// maxPooledBytes is the size of each scratch slice above which a requestState is not reused.
 const maxPooledBytes = 4 << 20
 
-// release returns the batch and its resources to the writer.
-func (b *batch) release() {
-	b.releaseAll()
-	if max(b.recordBytes(), 4*cap(b.resolvedIndexes), 128*cap(b.resolvedRows), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key), b.joiner.SizeBytes()) > maxPooledBytes {
+// release returns the state and its resources to the writer.
+func (r *requestState) release() {
+	r.releaseAll()
+	if max(r.recordBytes(), 4*cap(r.resolvedIndexes), 128*cap(r.resolvedRows), cap(r.parser.values), cap(r.parser.unescaped), cap(r.parser.key), r.joiner.SizeBytes()) > maxPooledBytes {
 		return
 	}
-	b.resetRows()
-	clear(b.parts)
-	clear(b.lookup.sources[:])
-	clear(b.binaryParts)
-	b.binaryParts = b.binaryParts[:0]
-	clear(b.parser.tags[:cap(b.parser.tags)])
-	b.parts = b.parts[:0]
-	b.cache = nil
-	b.writer.batches.Put(b)
+	r.resetRows()
+	clear(r.parts)
+	clear(r.lookup.sources[:])
+	clear(r.binaryParts)
+	r.binaryParts = r.binaryParts[:0]
+	clear(r.parser.tags[:cap(r.parser.tags)])
+	r.parts = r.parts[:0]
+	r.cache = nil
+	r.writer.requestStates.Put(r)
 }
 
 // resetRows undoes the work of a parser.
-func (b *batch) resetRows() {
-	b.freeStaging()
-	b.resetDestinations()
-	b.records = b.records[:0]
-	b.namedHashes = b.namedHashes[:0]
-	b.numberedRowCount = 0
-	b.rejections = rejections{}
-	b.readingCount = 0
-	b.fragmentCount = 0
-	b.spellingBytes = 0
+func (r *requestState) resetRows() {
+	r.freeStaging()
+	r.resetDestinations()
+	r.records = r.records[:0]
+	r.namedHashes = r.namedHashes[:0]
+	r.numberedRowCount = 0
+	r.rejections = rejections{}
+	r.readingCount = 0
+	r.fragmentCount = 0
+	r.spellingBytes = 0
 }
