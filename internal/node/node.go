@@ -35,7 +35,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
-// Config configures a Node. docs/operations.md describes the corresponding flags.
+// Config configures a Node. docs/reference/cluster.md describes the corresponding flags.
 type Config struct {
 	Name, Zone, Host                string
 	DataDirectory, WitnessDirectory string

@@ -92,7 +92,7 @@ type ShardStatus struct {
 // ReplicaState is the condition of a replica in a Status.
 type ReplicaState string
 
-// The values of ReplicaState. docs/operations.md gives the remedy for each.
+// The values of ReplicaState. docs/reference/cluster.md gives the remedy for each.
 const (
 	ReplicaLeader     ReplicaState = "leader"
 	ReplicaFollower   ReplicaState = "follower"
