@@ -169,3 +169,25 @@ func TestOmittedRowsAreFoundAfterAFlushAMergeAndAStart(t *testing.T) {
 	requireOmissions(replica, "a merge")
 	requireOmissions(openReplica(t, fileSystem.Clone(), makeSmallOptions()), "a start")
 }
+
+// A leader looks up every batch with an ID, so an allocation here would cost each write.
+func TestLookupOfALiveBatchDoesNotAllocate(t *testing.T) {
+	replica := openReplica(t, memfs.New(), SharedOptions{})
+	for number := range uint64(3) { // The batches end up in a segment, a frozen memtable and the active one.
+		replica.applyNext(encodeNamedRows(row.BatchHeader{HasID: true, Key: makeBatchKey(number, 1)}, 1, "t0"))
+		if number == 0 {
+			requireNoError(t, replica.flushAll())
+		} else if number == 1 {
+			replica.Seal(makePosition(replica.applied))
+		}
+	}
+	key := makeBatchKey(3, 1)
+	allocationCount := testing.AllocsPerRun(100, func() {
+		if state := replica.Batches().Find(key, 0); state != dedup.Absent {
+			t.Fatalf("a new batch has the state %d, expected %d", state, dedup.Absent)
+		}
+	})
+	if allocationCount != 0 {
+		t.Errorf("a lookup allocates %v times, expected 0", allocationCount)
+	}
+}
