@@ -14,10 +14,10 @@ var mutants = []mutant{
 	}},
 	{"repeated poll forgets a reported commit", "replication/consensus.TestRepeatedPollKeepsTheReportedCommit", false, []substitution{
 		{"replication/consensus/recovery.go", "floor := state.reportedCommit", "floor := Position{}"},
-		{"replication/consensus/recovery.go", "!state.isPolling && floor.IsOlderThan(state.floor)", "false"}, // It would await the placement too.
+		{"replication/consensus/recovery.go", "state.phase == phaseCatchUp && floor.IsOlderThan(state.floor)", "false"}, // It would await the placement too.
 	}},
 	{"repeated poll lowers the floor without the placement", "replication/consensus.TestLoweringTheFloorNeedsThePlacement", false, []substitution{
-		{"replication/consensus/recovery.go", "!state.isPolling && floor.IsOlderThan(state.floor)", "false"},
+		{"replication/consensus/recovery.go", "state.phase == phaseCatchUp && floor.IsOlderThan(state.floor)", "false"},
 	}},
 	{"trusted majority of the committed membership suffices", "replication/consensus.TestTrustedMajorityMustCoverEveryReportedMembership", false, []substitution{
 		{"replication/consensus/placement.go", "r.listReportedMemberships()", "r.listReportedMemberships()[:1]"},

@@ -75,8 +75,7 @@ func (r *Replica) applyEvidence() {
 	if r.isProvenOld(report{from: r.id, term: r.hard.Term, last: r.log.last(), isRecovering: true}) {
 		r.hard.DataLoss = LossProven
 		r.hardChanged = true
-		r.recovery.isVouched = false
-		r.recovery.needsOnlyCommit = false
+		r.recovery.vouch = notVouched
 	}
 }
 

@@ -14,6 +14,16 @@ type Placement struct {
 	Epoch uint32
 }
 
+// placementState is what a recovery has learned from the Placement. Each value includes the one before it.
+type placementState uint8
+
+const (
+	placementUnread placementState = iota
+	placementRead
+	// placementConfirmed means that every replica of a Placement had reported before that Placement was read.
+	placementConfirmed
+)
+
 // PlacementRequest identifies the reports that a Placement must be newer than.
 type PlacementRequest struct {
 	nonce       uint64
@@ -48,13 +58,13 @@ func (r *Replica) ConfirmPlacement(request PlacementRequest, placement Placement
 		return
 	}
 	state.placed = placement.Replicas
-	state.hasReadPlacement = true
+	state.placement = max(state.placement, placementRead)
 	switch {
 	case !r.awaitsPlacement():
 	case len(r.AwaitedPeers()) > 0:
 		r.pollAwaited()
 	case current == request:
-		state.isPlacementConfirmed = true
+		state.placement = placementConfirmed
 		r.evaluateReports()
 	}
 }
@@ -72,7 +82,7 @@ func (r *Replica) awaitsPlacement() bool {
 
 // needsPlacement is false if a majority of the voters of each reported membership report from trusted disks: one of those holds any later one.
 func (r *Replica) needsPlacement() bool {
-	if !r.IsPolling() || r.recovery.isPlacementConfirmed || r.recovery.isVouched || r.awaitsOnlyShutdownTokenHolder() {
+	if !r.IsPolling() || r.recovery.placement == placementConfirmed || r.recovery.vouch != notVouched || r.awaitsOnlyShutdownTokenHolder() {
 		return false
 	}
 	return slices.ContainsFunc(r.listReportedMemberships(), func(membership Membership) bool {

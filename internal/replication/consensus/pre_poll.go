@@ -6,25 +6,17 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
-// prePoll precedes the poll of a disk that did not last run on this machine. Another copy of the replica may be
-// intact, and would count as lost once a peer has recorded a higher lineage. So until every member has answered, this
-// copy keeps its lineage and answers only other pre-polls. It can then be abandoned as if it had never started.
-type prePoll struct {
-	// deferredPolls are answered when the poll begins.
-	deferredPolls []Message
-}
-
 // prePollMark is the Position of a MessagePoll that belongs to a pre-poll.
 var prePollMark = Position{Index: 1}
 
-func (r *Replica) isPrePolling() bool { return r.recovery != nil && r.recovery.prePoll != nil }
+func (r *Replica) isPrePolling() bool { return r.recovery != nil && r.recovery.phase == phasePrePoll }
 
 // canEndPrePoll reports whether the poll would get the reports that it needs.
 func (r *Replica) canEndPrePoll() bool {
 	hasAnswered := func(id topology.ReplicaID) bool {
 		return slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.from.Node() == id.Node() })
 	}
-	if r.recovery.isVouched || hasAnswered(r.ShutdownTokenHolder()) {
+	if r.recovery.vouch != notVouched || hasAnswered(r.ShutdownTokenHolder()) {
 		return true
 	}
 	isSilent := func(id topology.ReplicaID) bool { return id.Node() != r.id.Node() && !hasAnswered(id) }
@@ -35,11 +27,11 @@ func (r *Replica) canEndPrePoll() bool {
 func (r *Replica) endPrePoll() {
 	previous := r.recovery
 	r.raiseLineage()
-	r.recovery = &recovery{isPolling: true, nonce: r.config.Random.Uint64(), isVouched: previous.isVouched}
+	r.recovery = &recovery{phase: phasePoll, nonce: r.config.Random.Uint64(), vouch: previous.vouch}
 	for _, answer := range previous.reports {
 		r.addPollTarget(answer.from)
 	}
-	for _, poll := range previous.prePoll.deferredPolls {
+	for _, poll := range previous.deferredPolls {
 		r.unansweredPolls = replacePoll(r.unansweredPolls, poll)
 	}
 	r.pollAwaited()

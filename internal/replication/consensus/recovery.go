@@ -7,30 +7,39 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
+// recoveryPhase is a step of a recovery. The phases follow in order, except that phaseCatchUp returns to phasePoll to lower the floor.
+type recoveryPhase uint8
+
+const (
+	// phasePrePoll precedes the poll of a disk that did not last run on this machine. Another copy of the replica may be
+	// intact, and would count as lost once a peer has recorded a higher lineage. So until every member has answered, this
+	// copy keeps its lineage and answers only other pre-polls. It can then be abandoned as if it had never started.
+	phasePrePoll recoveryPhase = iota
+	// phasePoll collects the reports of the other members. The replica has raised its lineage, and takes no part in the
+	// protocol except to report.
+	phasePoll
+	// phaseCatchUp follows the poll. The replica follows a leader, but votes only for a log at least as new as
+	// recovery.floor. It has recovered when its synced log is that new.
+	phaseCatchUp
+)
+
 // recovery is the state of a replica whose disk may lack something that it promised.
-//
-// While polling, the replica takes no part in the protocol except to report.
-// Once every other member has reported, it follows a leader, but votes only for a
-// log at least as new as floor. It has recovered when its synced log is that new.
 type recovery struct {
-	isPolling bool
-	// prePoll is nil once the lineage has been raised.
-	prePoll  *prePoll
-	nonce    uint64
-	nextPoll uint64
-	reports  []report
+	phase recoveryPhase
+	// deferredPolls have arrived during phasePrePoll, and are answered when phasePoll begins.
+	deferredPolls []Message
+	nonce         uint64
+	nextPoll      uint64
+	reports       []report
 	// contacts are peers that have addressed this replica; its own membership may be old or absent.
 	contacts []topology.ReplicaID
 	floor    Position
 	// reportedCommit is the newest committed position in any report, also one that has been replaced. floor is never older.
 	reportedCommit Position
-	// placed are the replicas of the latest Placement. isPlacementConfirmed means that all had reported before it was read.
-	placed                                 []topology.ReplicaID
-	hasReadPlacement, isPlacementConfirmed bool
-	// isVouched means that the operator has declared the disk current.
-	isVouched bool
-	// needsOnlyCommit means that the operator has done so after the poll. floor is then reportedCommit.
-	needsOnlyCommit bool
+	// placed are the replicas of the latest Placement.
+	placed    []topology.ReplicaID
+	placement placementState
+	vouch     vouchState
 	// confirmingPeer is the holder that has confirmed this replica's token, or zero.
 	confirmingPeer topology.ReplicaID
 }
@@ -54,7 +63,7 @@ func (r *Replica) IsRecovering() bool { return r.recovery != nil }
 func (r *Replica) IsRecoveryDurable() bool { return r.recovery == nil && !r.isDiskRecovering }
 
 // IsPolling reports whether a recovering replica still waits for reports.
-func (r *Replica) IsPolling() bool { return r.recovery != nil && r.recovery.isPolling }
+func (r *Replica) IsPolling() bool { return r.recovery != nil && r.recovery.phase != phaseCatchUp }
 
 // DataLoss returns the evidence against the disk of a recovering replica.
 func (r *Replica) DataLoss() DataLoss { return r.hard.DataLoss }
@@ -70,7 +79,7 @@ func (r *Replica) startRecovery(loss DataLoss) {
 	r.hard.PeerShutdownTokens = nil
 	r.claims = nil
 	r.hardChanged = true
-	r.recovery = &recovery{isPolling: true, prePoll: &prePoll{}}
+	r.recovery = &recovery{phase: phasePrePoll}
 	if r.hard.Machine == r.config.Machine {
 		r.endPrePoll()
 	} else {
@@ -93,7 +102,7 @@ func (r *Replica) tickRecovery() {
 	state := r.recovery
 	switch {
 	case r.now < state.nextPoll:
-	case state.isPolling && !r.IsMajorityLost():
+	case r.IsPolling() && !r.IsMajorityLost():
 		r.pollAwaited()
 		if r.awaitsPlacement() || state.confirmingPeer != 0 {
 			// Reporters that have recovered since then make the placement unnecessary, and count for the token.
@@ -175,7 +184,7 @@ func (r *Replica) FindSuccessor() topology.ReplicaID {
 	if placed != 0 && placed != r.id {
 		return placed
 	}
-	if placed == r.id || !r.recovery.hasReadPlacement || r.isReportedMember() {
+	if placed == r.id || r.recovery.placement == placementUnread || r.isReportedMember() {
 		return 0
 	}
 	// An empty disk may be the one that held a newer membership.
@@ -256,7 +265,7 @@ func (r *Replica) handlePoll(m *Message) {
 	}
 	poll := Message{From: m.From, Lineage: m.Lineage, Nonce: m.Nonce, Epoch: m.Epoch}
 	if r.isPrePolling() && m.Position != prePollMark {
-		r.recovery.prePoll.deferredPolls = replacePoll(r.recovery.prePoll.deferredPolls, poll)
+		r.recovery.deferredPolls = replacePoll(r.recovery.deferredPolls, poll)
 		return
 	}
 	r.unansweredPolls = replacePoll(r.unansweredPolls, poll)
@@ -338,7 +347,7 @@ func (r *Replica) evaluateReports() {
 		return
 	}
 	state := r.recovery
-	lacksReports := len(r.AwaitedPeers()) > 0 && (!state.isVouched || !r.hasMajorityOfReports()) && !r.isConfirmedLearner()
+	lacksReports := len(r.AwaitedPeers()) > 0 && (state.vouch == notVouched || !r.hasMajorityOfReports()) && !r.isConfirmedLearner()
 	if lacksReports || !r.isReportedMember() || r.IsMajorityLost() || r.needsPlacement() {
 		return
 	}
@@ -350,14 +359,14 @@ func (r *Replica) evaluateReports() {
 		// A non-voter may hold an uncommitted entry that no electable log has. So may a learner whose own log lacks its promotion.
 		isVoter := slices.ContainsFunc(memberships, func(m Membership) bool { return m.IsVoter(report.from) }) &&
 			(memberships[0].IsVoter(report.from) || report.latest.IsVoter(report.from))
-		if isVoter && !state.needsOnlyCommit && floor.IsOlderThan(report.last) {
+		if isVoter && state.vouch != vouchedAfterPoll && floor.IsOlderThan(report.last) {
 			floor = report.last
 		}
 	}
-	if !state.isPolling && floor.IsOlderThan(state.floor) {
+	if state.phase == phaseCatchUp && floor.IsOlderThan(state.floor) {
 		// The reporters may have been removed and lost data since, so a lower floor needs the evidence of a first poll.
-		state.isPolling = true
-		state.isPlacementConfirmed = false
+		state.phase = phasePoll
+		state.placement = min(state.placement, placementRead)
 		r.evaluateReports()
 		return
 	}
@@ -367,11 +376,11 @@ func (r *Replica) evaluateReports() {
 	if r.hard.Term == 0 && floor.Index > 0 {
 		r.hard.DataLoss = LossProven
 	}
-	if state.isPolling || term > r.hard.Term {
+	if state.phase == phasePoll || term > r.hard.Term {
 		r.becomeFollower(term, 0)
 		r.hard.Vote = spentVote
 		r.hardChanged = true
-		state.isPolling = false
+		state.phase = phaseCatchUp
 		state.nextPoll = r.now + r.config.ElectionTicks
 	}
 	r.checkCaughtUp()
@@ -429,7 +438,7 @@ func (r *Replica) isReportedMember() bool {
 }
 
 func (r *Replica) checkCaughtUp() {
-	if r.recovery != nil && !r.recovery.isPolling && !r.log.position(r.log.synced).IsOlderThan(r.recovery.floor) {
+	if r.recovery != nil && r.recovery.phase == phaseCatchUp && !r.log.position(r.log.synced).IsOlderThan(r.recovery.floor) {
 		r.endRecovery()
 	}
 }

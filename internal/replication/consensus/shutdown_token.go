@@ -174,7 +174,7 @@ func (r *Replica) ShutdownTokenHolder() topology.ReplicaID {
 // trusted, but an old copy of it could redeem the token, so the holder must void that first.
 func (r *Replica) awaitShutdownTokenHolder() {
 	r.hard.Lineage++
-	r.recovery = &recovery{isPolling: true, nonce: r.config.Random.Uint64()}
+	r.recovery = &recovery{phase: phasePoll, nonce: r.config.Random.Uint64()}
 	r.pollAwaited()
 }
 

@@ -15,6 +15,17 @@ var (
 	ErrShutdownTokenHeld = errors.New("it left a shutdown token with a node that has not answered, where an old copy of its disk could redeem it")
 )
 
+// vouchState says whether the operator has declared a recovering disk current, and when. Each value relaxes the recovery further.
+type vouchState uint8
+
+const (
+	notVouched vouchState = iota
+	// vouchedDuringPoll lets a poll end with the reports of a majority, and without the Placement.
+	vouchedDuringPoll
+	// vouchedAfterPoll also lowers recovery.floor to recovery.reportedCommit, in any repeated poll too.
+	vouchedAfterPoll
+)
+
 // CheckVouch returns the reason why the operator's word cannot end the recovery, or nil.
 func (r *Replica) CheckVouch() error {
 	switch {
@@ -44,11 +55,11 @@ func (r *Replica) Vouch() error {
 	if err != nil || r.recovery == nil {
 		return err
 	}
-	r.recovery.isVouched = true
+	r.recovery.vouch = max(r.recovery.vouch, vouchedDuringPoll)
 	r.hard.DataLoss = LossUnproven
 	r.hardChanged = true
-	if !r.recovery.isPolling {
-		r.recovery.needsOnlyCommit = true
+	if r.recovery.phase == phaseCatchUp {
+		r.recovery.vouch = vouchedAfterPoll
 		r.recovery.floor = r.recovery.reportedCommit
 		r.checkCaughtUp()
 		return nil
