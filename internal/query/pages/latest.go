@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
+	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
@@ -17,6 +18,10 @@ const latestReadingBytes = 17
 
 // maxPageNameLists is the number of lists of names to which a packed page can refer again. A farm mixes a few turbine models.
 const maxPageNameLists = 8
+
+// prefetchDistanceBytes is how far the loading of a local page runs ahead of its current record. A page that was held back has
+// left the processor's cache, and the visitor does not read a record in the order of its addresses.
+const prefetchDistanceBytes = 2 << 10
 
 // AppendLatestRow writes one record, or several if the source outgrows a page.
 func (e *Encoder) AppendLatestRow(readings *latest.Row) (err error) {
@@ -110,6 +115,7 @@ func takeElements[Element int64 | uint64 | row.Kind | byte | localLatestHeader](
 // decodeLocalLatest trusts page, because ReadAnswer accepts no such page from another node.
 func (d *Decoder) decodeLocalLatest(page []byte) error {
 	readings := &d.inPlace
+	unloaded := page
 	for len(page) > 0 {
 		header := &takeElements[localLatestHeader](&page, 1)[0]
 		readings.FirstOrdinal = d.Series.Ordinal + 1
@@ -122,6 +128,10 @@ func (d *Decoder) decodeLocalLatest(page []byte) error {
 			readings.Names = takeElements[byte](&page, header.nameBytes)
 		}
 		page = page[len(page)&7:]
+		if sizeBytes := len(unloaded) - max(0, len(page)-prefetchDistanceBytes); sizeBytes > 0 {
+			prefetch.Slice(unloaded[:sizeBytes])
+			unloaded = unloaded[sizeBytes:]
+		}
 		d.Series.Ordinal += int(header.count)
 		if err := d.VisitLatest(readings); err != nil {
 			return err
