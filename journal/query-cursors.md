@@ -54,9 +54,35 @@ bench/compare.sh 4 'sensorlog=OLD --memory-limit 4GiB' 'sensorlog=NEW --memory-l
 **The aim of matching 0.4.0 is missed by about 8%.** In a pair of profiles before the local pages, the name checksums of writes were about 3% of the CPU time, and the added work on pages about 2%.
 The rest was spread over the kernel and the replication path, and could not be told from the machine's noise.
 
+## Held pages are cold
+
+Profiles of the full `fleet` with 1,000 dashboards (three nodes of three cores, 18 s each, kernel included, a load average of about 100) showed where the pages cost more than in 0.4.0.
+It was not the copies, which take about 1.2% of the servers' CPU time. While a shard's pages are held back, they leave the processor's cache, and the printer then stalled on each array of each record.
+
+| Change | Measure | 0.4.0 | Before | After |
+|---|---|---|---|---|
+| The decoder of local pages prefetches 2 KiB ahead | Share of the servers' CPU time for printing complete parts, without sending | | 9.4% | 7.7% |
+| | Of that, the two kernels for numbers and timestamps | 1.8% and more | 3.1% | 2.0% |
+| One cache per node for the order and the list of field names | CPU seconds of 700 `narrow` panels, four runs side by side | | 6.3 to 7.0 | 5.0 to 5.4 |
+| | Allocations per `narrow` panel | | 6,830 | 134 |
+
+Each share is from one profile. The name cache does nothing for `fleet`, whose sources keep their order in their entries.
+The single whole runs gave 1.51 million readings per CPU second for 0.4.0, 1.37 before and 1.36 after the prefetch. Under that load they cannot resolve 2%, **and they do not show that 0.4.0 is matched.**
+
+After five minutes of data, no further change to the dashboards promised much more than 1%:
+
+| Not built | Its whole share, which bounds the gain |
+|---|---|
+| Printing each distinct timestamp of a source once | 0.6% for the AVX-512 kernel, which a search for equal timestamps would hardly beat |
+| Printing straight from the entries | 1.7% for the three copies |
+| Taking the fleet mean's field at apply | 1.5% for advancing the windows, of which a third updates the table and would remain |
+| One cached run per series for a sensor's hour | 1.0% for reading the columns and 0.6% for finding the source. Both grow with the hour's segments, and the benchmark's panels rarely repeat |
+
 ## Tried and not kept
 
 - **Handing a page's buffer to the cursor, in place of the copy.** The copy was 0.5% of a server's profile, but the benchmark's share went only from 25% and 25% to 25% and 23%. Presumably the encoder then takes the cache misses of the cold buffer.
+- **Sorting names in a reader's buffers, and listing them in shared chunks,** in place of the name cache. It removed the same allocations, but 700 `narrow` panels took 5.9 to 6.2 s.
+- **A name cache per shard that also served new entries.** On `fleet` it mostly missed, since most turbines lack a sensor or two: 1.1% of a short run's CPU time, against 0.8% for sorting.
 - **Printing straight from the cache's entries** was not built. A local read can meet a damaged segment at any source, so it would need the digest again. Reading pages in place saves the copies on the decoder's side, and keeps the guarantee.
 
 ## What is left

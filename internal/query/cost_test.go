@@ -81,8 +81,8 @@ func TestFarmPanelCost(t *testing.T) {
 	}{
 		// The farm has 1,000 sources, so one allocation per source exceeds the limit. 120 and 315 were measured, and more with the race detector.
 		{"fleet", true, 500}, {"fleet", false, 900},
-		// The farm has 6,700 sources, and the store lists the names of each in one allocation. 6,824 and 7,060 were measured.
-		{"narrow", true, 7500}, {"narrow", false, 8000},
+		// The farm has 6,700 sources, which have too few fields for an entry of the latest cache. 134 were measured locally.
+		{"narrow", true, 500}, {"narrow", false, 900},
 	} {
 		cluster, printPanel, seriesCount := preparePanel(t, test.profile, test.isLocal)
 		var allocationCounts []uint64

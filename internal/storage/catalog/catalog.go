@@ -167,13 +167,17 @@ type NameList string
 
 // ListNames returns the names of defined fields of a source.
 func (c *Catalog) ListNames(source row.SourceID, fields []row.FieldIndex) NameList {
+	return NameList(c.AppendNames(make([]byte, 0, 2048), source, fields))
+}
+
+// AppendNames appends the result of ListNames to list.
+func (c *Catalog) AppendNames(list []byte, source row.SourceID, fields []row.FieldIndex) []byte {
 	stored := c.findFieldList(source)
-	list := make([]byte, 0, 2048)
 	for _, field := range fields {
 		name := c.lookupName(stored.getNameID(field))
 		list = append(binary.AppendUvarint(list, uint64(len(name))), name...)
 	}
-	return NameList(list)
+	return list
 }
 
 // SkipName returns the list without its first name.

@@ -34,7 +34,7 @@ func (r *Reader) attach(s *Snapshot) {
 	if s.cache != nil {
 		latestCache, windowCache = &s.cache.latest, &s.cache.windows
 	}
-	r.latest.Attach(&r.layers, latestCache, s.floors.Readings)
+	r.latest.Attach(&r.layers, latestCache, s.store.shared.nameOrders, s.floors.Readings)
 	r.windows.Attach(windowSource{r}, r.layers.State(), windowCache, s.floors.Readings)
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/window"
@@ -63,6 +64,7 @@ type Counters struct{ FlushBytes, CompactionBytes, RollupBytes, TransferBytes, M
 type Shared struct {
 	options                           SharedOptions
 	cache                             *segment.Cache
+	nameOrders                        latest.NameOrderCache
 	windowOptions                     window.Options
 	recent                            *dedup.RecentTable
 	selectors                         selectorCompiler
@@ -133,6 +135,7 @@ func NewShared(options SharedOptions) *Shared {
 	}
 	options.RollupTileBytes = cmp.Or(options.RollupTileBytes, int(min(8<<20, options.Memory.LimitBytes(memory.Maintenance)/4)))
 	shared := &Shared{
+		nameOrders:    latest.NewNameOrderCache(options.Memory),
 		options:       options,
 		cache:         segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, DefaultMaxOpenFiles)),
 		windowOptions: window.NewOptions(options.Memory, options.Now),

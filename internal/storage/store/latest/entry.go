@@ -3,7 +3,6 @@ package latest
 import (
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"unique"
 	"unsafe"
@@ -55,16 +54,6 @@ func (r *Row) AddReading(field row.FieldIndex, timestamp int64, value row.Value)
 	r.Fields = append(r.Fields, field)
 	r.Timestamps = append(r.Timestamps, timestamp)
 	r.Values.Append(value)
-}
-
-// appendNameOrder appends the indexes of selection.Fields in the order of their names.
-func appendNameOrder(dst []row.FieldIndex, index *catalog.Catalog, selection catalog.Selection) []row.FieldIndex {
-	start := len(dst)
-	dst = append(dst, catalog.ListFields(len(selection.Fields))...)
-	slices.SortFunc(dst[start:], func(left, right row.FieldIndex) int {
-		return strings.Compare(index.FieldName(selection.Source, selection.Fields[left]), index.FieldName(selection.Source, selection.Fields[right]))
-	})
-	return dst
 }
 
 // entry is the cached state of one source.
@@ -194,12 +183,13 @@ func (e *entry) searchLayers(reader *Reader, selection catalog.Selection, fieldC
 	}
 	e.subset = subset
 	if len(selection.Fields) > len(e.sortedFields) {
-		index := reader.state.Catalog
-		e.sortedFields = appendNameOrder(e.sortedFields[:0], index, selection)
-		for rank, position := range e.sortedFields {
-			e.sortedFields[rank] = selection.Fields[position]
+		// The entry keeps the order, and few wide sources have equal names in an equal order, so the NameOrderCache would only fill up.
+		order := computeNameOrder(reader.listNames(selection), len(selection.Fields))
+		e.sortedFields = e.sortedFields[:0]
+		for _, index := range order.indexes {
+			e.sortedFields = append(e.sortedFields, selection.Fields[index])
 		}
-		e.namesHandle = unique.Make(index.ListNames(selection.Source, e.sortedFields))
+		e.namesHandle = unique.Make(order.names)
 		e.names = e.namesHandle.Value()
 	}
 	e.floor = reader.readingsFloor

@@ -28,7 +28,6 @@ type latestSearch struct {
 	times      row.TimeRange
 	text       []byte
 	deleted    []row.TimeRange
-	order      []row.FieldIndex
 }
 
 type latestCandidate struct {
@@ -88,16 +87,20 @@ type Reader struct {
 	readingsFloor int64
 	search        latestSearch
 	result        Row
+	nameOrders    NameOrderCache
+	nameBuffer    []byte
+	lastOrder     nameOrder // The previous result of findNameOrder.
 }
 
 // Attach makes a new or detached reader read the layers of base from readingsFloor on. cache is nil if they have no memtables.
-func (r *Reader) Attach(base *layers.Reader, cache *Cache, readingsFloor int64) {
-	r.layers, r.state, r.cache, r.readingsFloor = base, base.State(), cache, readingsFloor
+func (r *Reader) Attach(base *layers.Reader, cache *Cache, nameOrders NameOrderCache, readingsFloor int64) {
+	r.layers, r.state, r.cache, r.nameOrders, r.readingsFloor = base, base.State(), cache, nameOrders, readingsFloor
 }
 
-// Detach drops the references to the cache and to the memtables, and keeps the buffers.
+// Detach drops the references to the caches and to the memtables, and keeps the buffers.
 func (r *Reader) Detach() {
 	r.cache = nil
+	r.nameOrders = NameOrderCache{}
 	r.search.dropRows()
 }
 
@@ -211,14 +214,17 @@ func (r *Reader) mayHaveOlderLayer(times row.TimeRange) bool {
 	return false
 }
 
-// copyCandidates appends the readings that the search has found to r.result.
+// copyCandidates appends the readings that the search has found to the empty r.result.
 func (r *Reader) copyCandidates(selection catalog.Selection) {
 	search := &r.search
-	search.order = appendNameOrder(search.order[:0], r.state.Catalog, selection)
-	for _, i := range search.order {
+	order := r.findNameOrder(selection)
+	for _, i := range order.indexes {
 		if candidate := &search.candidates[i]; candidate.found {
 			r.result.AddReading(selection.Fields[i], candidate.timestamp, candidate.value)
 		}
+	}
+	if len(r.result.Fields) == len(order.indexes) {
+		r.result.Names = order.names
 	}
 }
 
