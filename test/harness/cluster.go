@@ -209,12 +209,7 @@ func (c *Cluster) KillAll() {
 // Run executes a client command such as "status" against the node, and returns
 // its stdout. The error includes its stderr. The commands of a cluster share a cache directory, which is not the user's.
 func (n *Node) Run(arguments ...string) (string, error) {
-	return n.RunWithTimeout(Timeout, arguments...)
-}
-
-// RunWithTimeout is Run for a command that is killed after timeout instead of Timeout.
-func (n *Node) RunWithTimeout(timeout time.Duration, arguments ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, n.cluster.binary, arguments...)
 	command.Env = append(os.Environ(), "SENSORLOG_URL="+n.URL, "XDG_CACHE_HOME="+filepath.Join(n.cluster.directory, "cache"))

@@ -44,7 +44,6 @@ func newBackups(w *workload, dashboards *dashboard.Workload) *backups {
 }
 
 // startBackup repeats the command until it succeeds, since a fault may outlast its own retries.
-// An attempt may use all of the remaining time: on a disk with slow syncs, a new one would only flush every shard again.
 func (b *backups) startBackup() {
 	b.running.Wait()
 	current, node, urls := &backup{}, b.cluster.Nodes[0], strings.Join(b.cluster.URLs(), ",")
@@ -52,7 +51,7 @@ func (b *backups) startBackup() {
 	b.running.Go(func() {
 		for deadline := time.Now().Add(2 * harness.Timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 			current.interval.Call, current.firstVersions = b.recorder.Now(), b.dashboards.GetAcknowledgedVersions()
-			output, err := node.RunWithTimeout(max(time.Until(deadline), harness.Timeout), "backup", b.directory, "--url", urls)
+			output, err := node.Run("backup", b.directory, "--url", urls)
 			current.interval.Return, current.lastVersions = b.recorder.Now(), b.dashboards.GetSentVersions()
 			current.name, current.err = backupNamePattern.FindString(output), err
 			if err == nil {
