@@ -52,6 +52,24 @@ The data is too small to show a throughput limit.
 The p99 acknowledgment latency per second was 35 to 40 ms during the first backup, and 31 to 46 ms before it. A leader change
 copies data again because replicas merge at different times, and because a backup's flush cuts only on the leader.
 
+## Slow syncs
+
+A backup in a fault test [exceeded 90 s](ci.md#intermittent-failures). Each shard's copy waited for one sync per file, and two for its directory.
+Now up to 256 files are synced and renamed in the background, and all directories are created before the copies and synced once after them.
+A file still gets its name only after its sync, because `--no-recheck` trusts the names that an interrupted backup has left.
+
+One node on three cores of a busy machine, 60 shards with new writes, and 100 ms added by `strace` to each sync of the node and the command.
+The runs alternated, each into an empty directory and with 60 more files than the last.
+
+| Command | Files | Time |
+|---|---|---|
+| Syncs in sequence | 300, 420, 540 | 18.9, 23.0, 24.8 s |
+| Concurrent syncs | 360, 480, 600 | 13.7, 15.0, 13.5 s |
+
+The rest is the flushes, which depend on the shard count and not on the files. A higher `--concurrency` was a wrong guess for them: with 60, and no delay in the command,
+a backup still took 12 s or more, since that node runs two flushes at once. `syncfs` was rejected, because it exists only on Linux and waits for other programs' writes.
+`TestSyncLatenciesDoNotAddUp` uses a simulated clock: 100 files of one shard took 105 sync latencies, and now take at most 6.
+
 ## S3-compatible storage
 
 `backup s3://bucket/x` wrote a local directory named `s3:`, and verified it.
@@ -71,11 +89,12 @@ Amazon S3 itself was not tried.
 
 ## Archives, throttling and credentials
 
-An independent model reproduced the first three against a mock server, and found the last two by reading. All tests use mocks on loopback.
+Independent models reproduced the first four against a mock server, and found the last two by reading. All tests use mocks on loopback.
 
 | Problem | Rejected | Chosen |
 |---|---|---|
 | `--no-recheck` reused archived objects, so a successful backup could not be restored | A list of storage classes: providers name them differently, and a listing does not show the archive tiers of Intelligent-Tiering | Read the last byte of every file, new ones too, and refuse a temporarily retrieved copy. It costs two requests per file |
+| A 0.5.0 leader does not read its files back, so its backup still succeeded | Probing only the files of old leaders, which needs a second rule. A check within a shard's retries, which would never end, since each new upload counts as progress | The command probes every file once before the manifest, at two more requests per file |
 | 15 s of `SlowDown` ended a restore, because the library gives up after about 5 s | A larger `MaxRetries`: its backoff overflows after 35 attempts, and a wrong endpoint would wait as long | A transport that repeats only 429 and 503. It keeps a copy of the body, so an upload takes 16 MiB instead of 8 |
 | A restore downloaded each segment twice, since the store needed the hash of the changed file in advance | A temporary copy, which doubles the writes | The restore verifies the original's hash in the same pass, and the store adopts the hash of what it received |
 | Session tokens were never refreshed | The library's `Chain`: it hides errors, changes the identity when a refresh fails, and usually ends at the instance metadata service | The library's providers, of which the environment selects one. Nodes still get their keys only from the command |

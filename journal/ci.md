@@ -42,14 +42,15 @@ The scripted tests of the mutants pass with these flags on the unchanged source.
 |---|---|---|
 | `TestLeaderCrashesAtEachSegmentStep` timed out | The failpoint counted from the start of the process. The replay and the catch-up reached it before the node led, at every restart | It counts once the test has seen the node lead. The crash is still at the second time |
 | `TestIrregularLinesAtTheSeriesLimit` timed out | The limit needs about 1,300 writes, each followed by a query. Beside other work the gateways made 10 a second instead of 80, and all had to fit into one timeout | The wait ends after 4,000 writes, and the timeout applies to every 200. The required counts are the same |
-| A backup in `TestUpgradeFromPreviousRelease` was killed after 90 s | See below | An attempt may use all that remains of the 180 s in which attempts start |
+| A backup in `TestUpgradeFromPreviousRelease` was killed after 90 s | See below | The command syncs its files concurrently. The test's limit is the same |
 | 503 after more than 5 s | See below | Own cores and an own process for each test |
 
 **The backup.** The first guess, a lack of CPU time, was wrong: on two cores beside two busy loops, the backups took 6 and 7 s.
 With 100 ms added to each `fsync` and `fdatasync` by `strace`, they took 28 and 23 s, and the test passed. The failed run's first backup had taken 29 s.
 A shard's flush waits for about 8 syncs, and the command for one per file and two more. With 60 shards, four at a time, that is about 250 in sequence.
 So syncs of 0.35 s exceed 90 s, and the next attempt flushed every shard again. The failed run did not record its sync times, so this explains it but is no proof.
-A higher default of `--concurrency` would shorten the backup, but it is the only limit of a backup's load on a cluster, and was left.
+The first change let an attempt run for up to 180 s. That weakened a fault test and left the cause, so it was reverted.
+The command's syncs now [overlap](backup-restore.md#slow-syncs). The flushes, about half of the 250, remain, so a disk that is about twice as slow would still exceed 90 s.
 
 **The late 503s.** Two causes were fixed before: [the token check](bugs/token-check-extends-write-timeout.md) and [the recorder's compression](bugs/history-counted-its-own-compression.md).
 The remaining ones appeared with four or five clusters on two cores, or with four recorders in one process. They did not reproduce with one cluster per process:

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -147,9 +148,9 @@ func requireRestore(t *testing.T, directory Directory, name string, target vfs.F
 
 // failFrom fails every operation of fileSystem after the first operationCount.
 func failFrom(fileSystem *memfs.FS, operationCount int) {
+	var startedCount atomic.Int64
 	fileSystem.SetHook(func(memfs.Operation, string) error {
-		operationCount--
-		if operationCount < 0 {
+		if startedCount.Add(1) > int64(operationCount) {
 			return errors.New("power loss")
 		}
 		return nil
@@ -200,6 +201,9 @@ func TestPowerLossDuringBackupAndPruneLeavesOnlyCompleteBackups(t *testing.T) {
 			requireNoError(t, errors.Join(err, directory.Verify(t.Context(), last.Manifest)))
 			if present, _ := directory.listSegments(0, nil); len(present) != 2 {
 				t.Fatalf("after %d operations: %d segments remain, expected 2", operationCount, len(present))
+			}
+			if names, _ := directory.FS.List(directory.locateShard(0)); len(names) != 2 {
+				t.Fatalf("after %d operations: the shard has the files %v, expected no temporary file", operationCount, names)
 			}
 		}
 	}

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +18,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/backup/s3"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -152,6 +155,27 @@ func TestBackupFailsIfNewFilesAreArchived(t *testing.T) {
 	engine.writeSegments(500)
 	if _, err := directory.Create(t.Context(), engine.buildOptions(nil)); !errors.Is(err, s3.ErrArchived) {
 		t.Fatalf("error = %v, expected %v", err, s3.ErrArchived)
+	}
+}
+
+// A leader that runs 0.5.0 reports success without probing its files.
+func TestBackupFailsIfALeaderReportsArchivedFiles(t *testing.T) {
+	for state, expected := range map[archiveState]error{0: nil, archived: s3.ErrArchived, temporarilyRetrieved: s3.ErrArchived} {
+		mock, directory := startMockBucket(t)
+		engine := newTestEngine(t)
+		engine.writeSegments(500, 300)
+		options := Options{ShardCount: 1, IsUploadedByNodes: true, OnShardDone: func() {}}
+		options.OpenStream = func(ctx context.Context, _ topology.ShardID, _ []Hash, _ int) (io.ReadCloser, error) {
+			leader := &shardReceiver{Directory: directory, options: engine.buildOptions(nil)}
+			listing, err := leader.receiveShard(ctx)
+			mock.setSegmentStates(state)
+			encoded, encodeErr := json.Marshal(uploadResult{Listing: listing, CopiedBytes: leader.copiedBytes})
+			return io.NopCloser(bytes.NewReader(encoded)), errors.Join(err, encodeErr)
+		}
+		_, err := directory.Create(t.Context(), options)
+		if names, _ := directory.ListNames(); !errors.Is(err, expected) || (len(names) == 1) != (expected == nil) {
+			t.Errorf("state %d: error %v and backups %v, expected error %v, and a backup only without one", state, err, names, expected)
+		}
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,8 +27,6 @@ const (
 	maxRoundCount = 7
 	// stallTimeout ends an attempt that receives nothing, as from a paused node.
 	stallTimeout = 90 * time.Second
-	// incomingName is the file of a shard that is being received.
-	incomingName = "incoming" + vfs.TemporarySuffix
 )
 
 // Options describe the cluster that Create copies.
@@ -82,7 +79,16 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 		HasCompleteOmissions: options.HasCompleteOmissions,
 	}
 	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))
+	if err := d.syncEachShard(ctx, options.ShardCount, d.prepareDirectory); err != nil {
+		return Result{}, err
+	}
 	copiedBytes, err := d.copyShards(ctx, options, manifest.Shards)
+	if err == nil {
+		err = d.syncEachShard(ctx, options.ShardCount, d.FS.SyncDirectory)
+	}
+	if err == nil && options.IsUploadedByNodes { // The leader of an earlier release does not probe its files.
+		err = d.probeSegments(ctx, manifest)
+	}
 	if err != nil {
 		return Result{}, cmp.Or(context.Cause(ctx), err)
 	}
@@ -123,8 +129,9 @@ func (d Directory) copyShards(ctx context.Context, options Options, shards []Sha
 	var copiedBytes atomic.Int64
 	var rebuildErr error
 	for round := range maxRoundCount {
-		err := d.forEachShard(ctx, len(shards), func(ctx context.Context, shard topology.ShardID) (err error) {
-			receiver := &shardReceiver{Directory: d, options: options, shard: shard}
+		syncs, roundCtx := newSyncGroup(ctx)
+		err := d.forEachShard(roundCtx, len(shards), func(ctx context.Context, shard topology.ShardID) (err error) {
+			receiver := &shardReceiver{Directory: d, options: options, shard: shard, syncs: syncs}
 			shards[shard], err = receiver.receiveShard(ctx)
 			copiedBytes.Add(receiver.copiedBytes)
 			if err == nil && round == 0 {
@@ -132,6 +139,7 @@ func (d Directory) copyShards(ctx context.Context, options Options, shards []Sha
 			}
 			return err
 		})
+		err = cmp.Or(syncs.Wait(), err) // A failed sync cancels the copies.
 		if err != nil || !slices.ContainsFunc(shards, func(shard Shard) bool { return shard.LacksRebuild || shard.DirectoryEpoch != shards[0].DirectoryEpoch }) {
 			return copiedBytes.Load(), err
 		}
@@ -186,6 +194,7 @@ type shardReceiver struct {
 	Directory
 	options Options
 	shard   topology.ShardID
+	syncs   syncGroup // Unused for a bucket.
 	// present holds the files on disk that are not known to be damaged; intact those whose hash was checked.
 	present, intact map[Hash]bool
 	announced       announcedFiles
@@ -193,9 +202,6 @@ type shardReceiver struct {
 }
 
 func (r *shardReceiver) receiveShard(ctx context.Context) (_ Shard, err error) {
-	if err := r.FS.MkdirAll(r.locateShard(r.shard)); err != nil {
-		return Shard{}, err
-	}
 	if !r.options.IsUploadedByNodes {
 		r.announced, err = r.readAnnouncedFiles()
 		if err == nil {
@@ -213,7 +219,7 @@ func (r *shardReceiver) receiveShard(ctx context.Context) (_ Shard, err error) {
 			err = r.checkPresentFiles(ctx, listing)
 		}
 		if err == nil {
-			return listing, r.FS.SyncDirectory(r.locateShard(r.shard))
+			return listing, nil
 		}
 		if r.copiedBytes > previousBytes {
 			failureCount = 0
@@ -264,11 +270,7 @@ func (r *shardReceiver) receiveStream(ctx context.Context, attempt int) (listing
 		if err := advanceToEntry(archive, listed.Hash.String()+segmentSuffix); err != nil {
 			return Shard{}, err
 		}
-		err := r.writeSegment(ctx, archive, listed)
-		if err == nil { // A bucket may archive new objects at once.
-			err = r.probeSegment(r.shard, listed)
-		}
-		if err != nil {
+		if err := r.writeSegment(ctx, archive, listed); err != nil {
 			return Shard{}, fmt.Errorf("copying segment [%d, %d]: %w", listed.First, listed.Last, err)
 		}
 		r.present[listed.Hash], r.intact[listed.Hash] = true, true
@@ -288,23 +290,18 @@ func advanceToEntry(archive *tar.Reader, expectedName string) error {
 	return nil
 }
 
-// writeSegment gives a file its name only once it is verified and synced.
+// writeSegment gives a file its name only once it is verified and synced. In a directory, that may happen after the return.
 func (r *shardReceiver) writeSegment(ctx context.Context, src io.Reader, listed Segment) error {
-	if bucket, isBucket := r.FS.(*s3.FS); isBucket {
-		return bucket.Upload(ctx, r.locateSegment(r.shard, listed), listed.SizeBytes, func(dst io.Writer) error { return copyVerified(ctx, dst, src, listed) })
+	path := r.locateSegment(r.shard, listed)
+	write := func(dst io.Writer) error { return copyVerified(ctx, dst, src, listed) }
+	bucket, isBucket := r.FS.(*s3.FS)
+	if !isBucket {
+		return r.syncs.writeFile(r.FS, path, write)
 	}
-	path := filepath.Join(r.locateShard(r.shard), incomingName)
-	file, err := r.FS.Create(path)
-	if err != nil {
+	if err := bucket.Upload(ctx, path, listed.SizeBytes, write); err != nil {
 		return err
 	}
-	if err = copyVerified(ctx, io.NewOffsetWriter(file, 0), src, listed); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, r.FS.Remove(path))
-	}
-	return r.FS.Rename(path, r.locateSegment(r.shard, listed))
+	return r.probeSegment(r.shard, listed) // A bucket may archive new objects at once.
 }
 
 // checkPresentFiles checks the files that earlier backups copied. The next attempt replaces those that fail.

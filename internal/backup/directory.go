@@ -167,6 +167,18 @@ func (d Directory) readSegment(ctx context.Context, shard topology.ShardID, list
 	return nil
 }
 
+// probeSegments returns the first error of probeSegment for the files of manifest.
+func (d Directory) probeSegments(ctx context.Context, manifest *Manifest) error {
+	return d.forEachShard(ctx, len(manifest.Shards), func(_ context.Context, shard topology.ShardID) error {
+		for _, listed := range manifest.Shards[shard].Segments {
+			if err := d.probeSegment(shard, listed); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // probeSegment returns an error unless a segment's file has the listed size, and can be read now and later. It reads the last byte,
 // because a listing does not show every archive tier, nor a missing permission or encryption key.
 func (d Directory) probeSegment(shard topology.ShardID, listed Segment) error {
