@@ -10,15 +10,15 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
-// Equal queries that arrive while one of them computes form a batch, which then runs once. That execution
+// Equal queries that arrive while one of them computes share one later execution. That execution
 // starts after every member has arrived, so its answer is linearizable for each. No query joins a running execution.
 
 const (
-	// maxSharingDelay bounds how long a batch waits for the executions before it.
+	// maxSharingDelay bounds how long a shared execution waits for the executions before it.
 	maxSharingDelay = 100 * time.Millisecond
-	// streamingBytes is the output from which an execution may be waiting for its client, and so holds up no batch.
+	// streamingBytes is the output from which an execution may be waiting for its client, and so delays no shared execution.
 	streamingBytes = 64 << 10
-	// maxSharedBytes bounds a recorded answer. The members of a batch with a longer one run separately.
+	// maxSharedBytes bounds a recorded answer. The members of a shared execution with a longer one run separately.
 	maxSharedBytes = 32 << 20
 )
 
@@ -33,11 +33,11 @@ type sharingTable[Tag any] struct {
 
 type sharedQuery[Tag any] struct {
 	computingCount int
-	next           *queryBatch[Tag] // Nil unless a query waits.
+	next           *sharedExecution[Tag] // Nil unless a query waits.
 }
 
-// queryBatch is one execution for several queries. Its first member runs it.
-type queryBatch[Tag any] struct {
+// sharedExecution is one execution for several queries. Its first member runs it.
+type sharedExecution[Tag any] struct {
 	mayStart    chan struct{} // Has capacity 1.
 	memberCount atomic.Int64  // Of those that may still read pieces.
 
@@ -63,35 +63,35 @@ func (s *Service) ShareAnswer(ctx context.Context, key string, sink func(data []
 }
 
 func (t *sharingTable[Tag]) run(ctx context.Context, service *Service, key string, sink pieceSink[Tag], produce func(pieceSink[Tag]) error) error {
-	shared, batch, isFirst := t.joinQuery(key)
-	if batch == nil {
+	shared, execution, isFirst := t.joinQuery(key)
+	if execution == nil {
 		return t.runAlone(key, shared, sink, produce)
 	}
-	defer batch.leave()
+	defer execution.leave()
 	if isFirst {
-		t.waitForStart(ctx, shared, batch)
-		if batch.memberCount.Load() == 1 {
+		t.waitForStart(ctx, shared, execution)
+		if execution.memberCount.Load() == 1 {
 			return t.runAlone(key, shared, sink, produce)
 		}
-		batch.memory = service.config.Memory.NewReservation(memory.Queries)
-		if err := t.recordAnswer(ctx, service, key, shared, batch, sink, produce); !batch.isRecorded {
+		execution.memory = service.config.Memory.NewReservation(memory.Queries)
+		if err := t.recordAnswer(ctx, service, key, shared, execution, sink, produce); !execution.isRecorded {
 			return err
 		}
 	}
 	select {
-	case <-batch.finished:
+	case <-execution.finished:
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if !batch.isRecorded {
+	if !execution.isRecorded {
 		return produce(sink)
 	}
-	if batch.err != nil {
-		return batch.err
+	if execution.err != nil {
+		return execution.err
 	}
 	service.metrics.sharedAnswers.Inc()
 	output := service.NewOutputPacer()
-	for _, piece := range batch.pieces {
+	for _, piece := range execution.pieces {
 		if err := output.pacer.RunPaced(ctx, func() error { return sink(piece.data, piece.tag) }); err != nil {
 			return err
 		}
@@ -99,8 +99,8 @@ func (t *sharingTable[Tag]) run(ctx context.Context, service *Service, key strin
 	return nil
 }
 
-// joinQuery returns no batch if the caller computes at once.
-func (t *sharingTable[Tag]) joinQuery(key string) (shared *sharedQuery[Tag], batch *queryBatch[Tag], isFirst bool) {
+// joinQuery returns no execution if the caller computes at once.
+func (t *sharingTable[Tag]) joinQuery(key string) (shared *sharedQuery[Tag], execution *sharedExecution[Tag], isFirst bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	shared = t.queries[key]
@@ -114,18 +114,18 @@ func (t *sharingTable[Tag]) joinQuery(key string) (shared *sharedQuery[Tag], bat
 	}
 	isFirst = shared.next == nil
 	if isFirst {
-		shared.next = &queryBatch[Tag]{mayStart: make(chan struct{}, 1), finished: make(chan struct{})}
+		shared.next = &sharedExecution[Tag]{mayStart: make(chan struct{}, 1), finished: make(chan struct{})}
 	}
 	shared.next.memberCount.Add(1)
 	return shared, shared.next, isFirst
 }
 
-// waitForStart closes batch to new members, and counts it as computing.
-func (t *sharingTable[Tag]) waitForStart(ctx context.Context, shared *sharedQuery[Tag], batch *queryBatch[Tag]) {
+// waitForStart closes execution to new members, and counts it as computing.
+func (t *sharingTable[Tag]) waitForStart(ctx context.Context, shared *sharedQuery[Tag], execution *sharedExecution[Tag]) {
 	timer := time.NewTimer(maxSharingDelay)
 	defer timer.Stop()
 	select {
-	case <-batch.mayStart:
+	case <-execution.mayStart:
 	case <-timer.C:
 	case <-ctx.Done():
 	}
@@ -144,7 +144,7 @@ func (t *sharingTable[Tag]) endComputing(key string, shared *sharedQuery[Tag]) {
 	case shared.next == nil:
 		delete(t.queries, key)
 	default:
-		shared.next.mayStart <- struct{}{} // No other execution starts before the batch does.
+		shared.next.mayStart <- struct{}{} // No other execution starts before the shared one does.
 	}
 }
 
@@ -165,48 +165,48 @@ func (t *sharingTable[Tag]) runAlone(key string, shared *sharedQuery[Tag], sink 
 	})
 }
 
-// recordAnswer runs the batch. If the answer does not fit, it dismisses the other members and streams to sink.
-func (t *sharingTable[Tag]) recordAnswer(ctx context.Context, service *Service, key string, shared *sharedQuery[Tag], batch *queryBatch[Tag],
+// recordAnswer runs execution. If the answer does not fit, it dismisses the other members and streams to sink.
+func (t *sharingTable[Tag]) recordAnswer(ctx context.Context, service *Service, key string, shared *sharedQuery[Tag], execution *sharedExecution[Tag],
 	sink pieceSink[Tag], produce func(pieceSink[Tag]) error,
 ) error {
 	isRecording := true
 	endRecording := func() {
 		if isRecording {
 			isRecording = false
-			close(batch.finished)
+			close(execution.finished)
 			t.endComputing(key, shared)
 		}
 	}
 	defer endRecording()
 	err := produce(func(data []byte, tag Tag) error {
 		// Slow clients keep recorded answers, which must leave memory for other queries.
-		if isRecording && batch.memory.SizeBytes()+int64(len(data)) <= maxSharedBytes &&
+		if isRecording && execution.memory.SizeBytes()+int64(len(data)) <= maxSharedBytes &&
 			service.budget.ReadUsedBytes()+int64(len(data)) <= service.budget.LimitBytes/4 {
-			batch.memory.Resize(batch.memory.SizeBytes() + int64(len(data)))
-			batch.pieces = append(batch.pieces, answerPiece[Tag]{bytes.Clone(data), tag})
+			execution.memory.Resize(execution.memory.SizeBytes() + int64(len(data)))
+			execution.pieces = append(execution.pieces, answerPiece[Tag]{bytes.Clone(data), tag})
 			return nil
 		}
 		endRecording()
-		for _, piece := range batch.pieces {
+		for _, piece := range execution.pieces {
 			if err := sink(piece.data, piece.tag); err != nil {
 				return err
 			}
 		}
-		batch.pieces = nil
-		batch.memory.Release()
+		execution.pieces = nil
+		execution.memory.Release()
 		return sink(data, tag)
 	})
 	if isRecording && ctx.Err() == nil {
-		batch.isRecorded = true
-		batch.err = err
+		execution.isRecorded = true
+		execution.err = err
 	} else if isRecording {
 		return context.Cause(ctx)
 	}
 	return err
 }
 
-func (b *queryBatch[Tag]) leave() {
-	if b.memberCount.Add(-1) == 0 && b.memory.SizeBytes() > 0 {
-		b.memory.Release()
+func (e *sharedExecution[Tag]) leave() {
+	if e.memberCount.Add(-1) == 0 && e.memory.SizeBytes() > 0 {
+		e.memory.Release()
 	}
 }
