@@ -58,3 +58,9 @@ The four real files and 193 variants gave the same summaries and exit statuses a
 
 The two redesigns removed about as many lines as they added, against an expected saving of 2,000. The comparison and the schema are new code, and the inference of column roles stays.
 `importer/reader` now holds the formats and the layout, and `importer` the loading. Formats and layout share one package, because each format supplies the planner with its records and calls it back for annotated tables.
+
+## Three inputs that passed without evidence
+
+- A schema printed from a file with only `Bad` in a column stored later numbers as strings. Printing `mixed` instead would turn a message `404` into a number, so the import stops unless the type is declared.
+- `T2,Vestas,2000` between rows counted as a damaged row because of its number. Only the time cell is evidence now. `--skip-comments` still reports such a line, since it may be a row.
+- `# DST: on` beside a zone line was ignored. A name of daylight saving now asks for `--time-zone`, whatever follows it. Stopping at every unknown line was rejected: real exports have many.

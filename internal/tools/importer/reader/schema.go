@@ -43,7 +43,7 @@ type ColumnSchema struct {
 	Role string `json:"role,omitempty"`
 	// Type is that of a field. Empty selects the type of a Parquet column, or of most cells.
 	Type string `json:"type,omitempty"`
-	// IsDeclared gives Type the effect of --numbers or --strings on cells that look like codes.
+	// IsDeclared gives Type the effect of --numbers or --strings on cells that look like codes or numbers.
 	IsDeclared bool `json:"is_declared,omitempty"`
 	// IsRequired rejects the rows without a value for a tag.
 	IsRequired bool   `json:"is_required,omitempty"`
@@ -213,6 +213,10 @@ func (p *planner) applySchemaTypes() error {
 		case current.role != roleUndecided:
 		case !found:
 			return fmt.Errorf("--schema lacks the column %q; add it there, or name it in --tags, --numbers, --strings or --ignore", p.nameColumn(index))
+		case schemaTypes[listed.Type] == roleString && !current.hasQuotedCodes && (current.numberCount > 0 || current.isMostly(current.booleanCount)):
+			// Every cell is a valid string, so no rejected row would show that the schema's file had only placeholders like "Bad".
+			return fmt.Errorf("column %q has numbers or booleans (%s), but its type in --schema is string; change that type, "+
+				"or list the column in --numbers, with --missing for its texts, or in --strings", p.nameColumn(index), current.describeCells())
 		default:
 			current.role = schemaTypes[listed.Type]
 			if err := p.checkCodes(index); err != nil {
@@ -290,6 +294,8 @@ func (p *planner) describeColumn(index int) ColumnSchema {
 		roles := map[role]string{roleTime: schemaTime, roleTag: schemaTag, roleFieldName: schemaFieldName, roleIgnored: schemaIgnored}
 		listed.Role = cmp.Or(roles[current.role], schemaField)
 	}
+	// Quoted codes prove the type, also for a later file whose codes all look like numbers.
+	listed.IsDeclared = listed.IsDeclared || current.role == roleString && current.hasQuotedCodes
 	typeRole := current.role
 	if current.isDeclaredString {
 		typeRole = roleString

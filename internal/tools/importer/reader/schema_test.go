@@ -92,3 +92,21 @@ func TestInvalidSchemaNamesItsValue(t *testing.T) {
 		}
 	}
 }
+
+func TestDetectedStringTypeStopsAtOtherValues(t *testing.T) {
+	const start = "time,power,wind\n1719835200,1.5,"
+	schema, _ := printSchema(t, start+"Bad\n", Options{Tags: []string{""}})
+	declared, _ := printSchema(t, start+"Bad\n", Options{Strings: []string{"wind"}})
+	const codeStart = "time,power,code\n1719835200,1.5,"
+	codes, _ := printSchema(t, codeStart+"\"0010\"\n", Options{Tags: []string{""}})
+	const message = `error: column "wind" has numbers or booleans`
+	checkLayoutCases(t, []layoutCase{
+		{name: "a number", content: start + "7.5\n", options: Options{Schema: schema}, expected: message},
+		{name: "one number", content: start + "Bad\n1719835800,1.5,Bad\n1719836400,1.5,7\n", options: Options{Schema: schema}, expected: message},
+		{name: "a boolean", content: start + "true\n", options: Options{Schema: schema}, expected: message},
+		{name: "text", content: start + "Good\n", options: Options{Schema: schema}, expected: `wind="Good"`},
+		{name: "a type flag", content: start + "7.5\n", options: Options{Schema: schema, Numbers: []string{"wind"}}, expected: "wind=7.5"},
+		{name: "a declared type", content: start + "7.5\n", options: Options{Schema: declared}, expected: `wind="7.5"`},
+		{name: "quoted codes", content: codeStart + "\"1234\"\n", options: Options{Schema: codes}, expected: `code="1234"`},
+	})
+}

@@ -3,6 +3,7 @@ package reader
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -78,17 +79,14 @@ func (t *table) isComment(cells []row.Value) bool {
 	return len(cells) < len(t.columns) && !slices.ContainsFunc(cells[1:], t.isNumberOrDate)
 }
 
-// isText reports whether an invalid record is a comment or other text, and not a damaged row. A damaged row has what remains of a time.
-// Otherwise it starts unlike every line above the data, and has a date, or the cells of a row with values in most or without a time.
+// isText reports whether an invalid record is a comment or other text, which --skip-comments skips. Any other may be a damaged row: it has what
+// remains of a time, or it starts unlike every line above the data, and has a date, or the cells of a row with values in most or without a time.
 func (t *table) isText(cells []row.Value) bool {
 	if t.isComment(cells) {
 		return true
 	}
-	var timeText []byte
-	if t.timeColumn < len(cells) {
-		timeText = trimCell(cells[t.timeColumn].Text)
-	}
-	if t.times.isDate(timeText) || hasMoreDigitsThanLetters(timeText) {
+	timeText := t.readTimeCell(cells)
+	if t.times.isDate(timeText) || hasMoreDigitsThanLetters(timeText) || failedTimePattern.Match(timeText) {
 		return false
 	}
 	if key := headerKey(cells[0].Text); len(key) > 0 && t.headerLines[string(key)] != nil {
@@ -107,6 +105,23 @@ func (t *table) isText(cells []row.Value) bool {
 		return !hasMostValues && !hasNumber
 	}
 	return !hasMostValues || !hasNumber
+}
+
+// readTimeCell returns nil for a record that ends before the time column.
+func (t *table) readTimeCell(cells []row.Value) []byte {
+	if t.timeColumn >= len(cells) {
+		return nil
+	}
+	return trimCell(cells[t.timeColumn].Text)
+}
+
+func countDigits(text []byte) (digitCount int) {
+	for _, character := range text {
+		if '0' <= character && character <= '9' {
+			digitCount++
+		}
+	}
+	return digitCount
 }
 
 func hasMoreDigitsThanLetters(text []byte) bool {
@@ -146,11 +161,25 @@ func (c *textLineCheck) addInvalidRecord(line int64, cells []row.Value) error {
 	if hasTimeName && len(texts) > 1 && (len(cells) == len(c.columns) || !c.isComment(cells) || c.sample.hasCommentedHeader) {
 		return fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
 	}
-	if c.pending == nil && c.hasDataRow && !c.skipsText && c.isText(cells) && !c.isCommentedRow(cells) {
+	if c.pending == nil && c.hasDataRow && !c.skipsText && (c.isText(cells) || !c.hasDamagedTime(cells)) && !c.isCommentedRow(cells) {
 		c.pending = fmt.Errorf("line %d, %.64q, is text between data rows; if it names another source or zone, import each part as a separate file; "+
 			"otherwise give --skip-comments", line, strings.Join(texts, " "))
 	}
 	return nil
+}
+
+// failedTimePattern matches what pandas and spreadsheets of any language write in place of a time: NaT, #WERT! or ####.
+var failedTimePattern = regexp.MustCompile(`^(NaT|#\S*[!?#])$`)
+
+// hasDamagedTime reports whether the time cell is a missing or failed value, a date, the start of a time at the end of a cut line,
+// or has over half as many digits as the last valid time. The other cells prove nothing, since a title may have numbers and dates too.
+func (c *textLineCheck) hasDamagedTime(cells []row.Value) bool {
+	text := c.readTimeCell(cells)
+	if c.timeColumn < len(cells) && c.isMissing(text) || c.times.isDate(text) || failedTimePattern.Match(text) {
+		return true
+	}
+	isCut := len(cells) == c.timeColumn+1 && len(text) > 0 && isDigits(text[:1])
+	return isCut || 2*countDigits(text) > countDigits(c.parser.timeText)
 }
 
 func (c *textLineCheck) isCommentedRow(cells []row.Value) bool {

@@ -41,7 +41,10 @@ func TestHarmlessLinesNeedNoFlag(t *testing.T) {
 }
 
 func TestDamagedRowIsRejectedAndIsNoText(t *testing.T) {
-	for _, damaged := range []string{"1704067", "x704067500,9.5,9.5", ",Bad,Bad", "#VALUE!,9.5,9.5", ",9.5,", "x704067500,,9.5", "31-Jan-24 1"} {
+	for _, damaged := range []string{
+		"1704067", "x704067500,9.5,9.5", ",Bad,Bad", "#VALUE!,9.5,9.5", ",9.5,", "x704067500,,9.5", "31-Jan-24 1",
+		"NaT,9.5,9.5", "NaT,9.5,", "#WERT!,,9.5", "#WERT!,9.5,9.5", "########,9.5,9.5",
+	} {
 		for _, options := range []Options{{}, {SkipComments: true}} {
 			checkLayoutCases(t, []layoutCase{{name: damaged, content: firstPart + damaged + "\n" + secondRow, options: options, expected: bothPartRows + "\nrejected 5"}})
 		}
@@ -87,4 +90,15 @@ func TestConcatenatedTOA5FilesNeedOneStation(t *testing.T) {
 		{name: "a byte order mark", content: first + "\ufeff" + buildFile("South", "1", laterRow), options: utc, expected: "error: line 6"},
 		{name: "another program", content: first + buildFile("North", "2", laterRow), options: utc, expected: "--skip-comments"},
 	})
+}
+
+// Each line may also be a damaged row, so --skip-comments reports it.
+func TestTitleWithTheCellsOfARowStopsTheImport(t *testing.T) {
+	for _, title := range []string{"T2,Vestas,2000", "T12,Vestas,2000", "R80711,82,2050", "2,Vestas,2000", "T12", "Exported,2024-07-01"} {
+		content := firstPart + title + "\n" + secondRow
+		checkLayoutCases(t, []layoutCase{
+			{name: title, content: content, expected: "is text between data rows"},
+			{name: title + " with the flag", content: content, options: Options{SkipComments: true}, expected: bothPartRows + "\nrejected 5"},
+		})
+	}
 }

@@ -14,9 +14,14 @@ var (
 	// exactZonePattern matches the spellings of --time-zone other than UTC: Europe/Paris, UTC+1, and an offset in brackets.
 	exactZonePattern = regexp.MustCompile(`Etc/GMT[+-]\d+|[A-Z][a-z]+(/[A-Z][A-Za-z_]+)+|(?i:UTC|GMT)\s*[+-]\s*[\d:.]+|[(\[][+-]\d\d:?\d\d[)\]]`)
 	bracketPattern   = regexp.MustCompile(`[(\[][^()\[\]]*[)\]]`)
+	// daylightSavingPattern matches a name of daylight saving in the result of splitWords, joined by spaces.
+	daylightSavingPattern = regexp.MustCompile(`\b(dst\b|daylight ?(saving|time)|summer ?time|sommer(zeit|tid)|zomertijd)`)
 	// neutralWords are further words of a time heading that say nothing about its zone.
 	neutralWords = strings.Fields("yyyy yy mm dd hh ss at recorded created measured logged logger sample event reading measurement interval period")
 )
+
+// headingOrigin describes a zone from the name or unit of a time column.
+const headingOrigin = "the column name"
 
 // hoursByAbbreviation holds the offsets from UTC that each common abbreviation may mean.
 // An abbreviation does not say whether daylight saving applies, so it can contradict a zone but never selects one.
@@ -135,7 +140,7 @@ func (p *planner) findZoneTokens() (tokens []zoneToken, origin string) {
 		areHeadingsKnown = areHeadingsKnown && isRestKnown
 		isStated = isStated || len(found) > 0 && (isRestKnown || hasZoneBracket(heading))
 	}
-	origin = "the column name"
+	origin = headingOrigin
 	if len(tokens) == 0 {
 		origin, isStated = "the lines above the header", areHeadingsKnown
 		for _, above := range p.sample.preamble {
@@ -158,6 +163,16 @@ func (p *planner) findZoneTokens() (tokens []zoneToken, origin string) {
 	return tokens, origin
 }
 
+// findDaylightSavingLine returns the first line above the data that names daylight saving, whether to affirm or to deny it, or nil.
+func (p *planner) findDaylightSavingLine() *record {
+	for index, above := range p.sample.preamble {
+		if daylightSavingPattern.MatchString(strings.Join(splitWords(strings.Join(above.cells, " ")), " ")) {
+			return &p.sample.preamble[index]
+		}
+	}
+	return nil
+}
+
 // planZone sets the zone of local times, and returns its description.
 func (p *planner) planZone() (description string, err error) {
 	var flagZone *time.Location
@@ -171,6 +186,14 @@ func (p *planner) planZone() (description string, err error) {
 		return "", nil
 	}
 	tokens, origin := p.findZoneTokens()
+	isUTCColumn := origin == headingOrigin && tokens[0].zone == time.UTC
+	if line := p.findDaylightSavingLine(); line != nil && origin != "" && !isUTCColumn {
+		if flagZone == nil {
+			return "", fmt.Errorf("line %d, %.64q, mentions daylight saving, so the times may not be in %s; give --time-zone "+
+				"with a name like Europe/Paris if they follow daylight saving, and otherwise with an offset", line.line, strings.Join(line.cells, " "), tokens[0].name)
+		}
+		origin = ""
+	}
 	if flagZone != nil && !p.options.overridesStatedZone {
 		if err := p.checkFlagZone(flagZone, tokens, origin != ""); err != nil {
 			return "", err

@@ -119,3 +119,17 @@ func TestParquetTimeOfDayKeepsItsDayAndZone(t *testing.T) {
 		{name: "another zone", content: content, options: Options{TimeZone: "Europe/Paris"}, expected: "adjusted to UTC"},
 	})
 }
+
+func TestLineAboutDaylightSavingNeedsTheZoneFlag(t *testing.T) {
+	for _, start := range []string{
+		"# Time zone: UTC+1\n# DST: on\ntime", "# UseDST=1\n# Time zone: UTC+1\ntime", "Daylight saving time,yes\nTime (UTC+1)",
+		"# Time zone: Europe/Paris\n# Sommerzeit: nein\ntime",
+	} {
+		checkLayoutCases(t, []layoutCase{buildZoneCase(start, "", "mentions daylight saving"), buildZoneCase(start, "Europe/Paris", "T10:00:00Z")})
+	}
+	checkLayoutCases(t, []layoutCase{
+		buildZoneCase("# Time zone: UTC+1\n# DST: off\ntime", "UTC+1", "T11:00:00Z"),
+		buildZoneCase("# DST: on\nTime (UTC)", "", "T12:00:00Z"),
+		buildZoneCase("# Time zone: UTC+1\n# Site: Sandstone, daylight sensor\ntime", "", "T11:00:00Z"),
+	})
+}
