@@ -41,8 +41,22 @@ With `--measurement`, the CSV file took 5.51, 4.92 and 5.42 s before, and 5.54, 
 Tried and dropped: skipping the fields of line protocol in the pass that settles its layout. In a later series 0.5.0 took 2.64, 2.72 and 2.75 s, the comparison 2.94, 3.34 and 3.03 s,
 and the shortcut 3.09, 2.70 and 3.11 s. That gain is within the noise, and invalid lines would have counted as evidence for a unit.
 
+## Duplicates beyond memory
+
+A map held up to 4 million readings that were out of time order. Beyond that, duplicates were unknown and written in order, so `keep` after an interruption kept the earlier value.
+Now a 16 MiB bit filter marks the candidate rows, and their readings are partitioned by hash in a temporary file. Each partition is searched in memory.
+The overwritten readings go to a second file, partitioned by block. Both stay in memory up to 32 MiB.
+A dry run of 7 million shuffled readings took 4.7 and 4.8 CPU seconds and 520 MiB before, and missed all 1 million duplicates. It now takes 11.7 and 10.8 s and 228 MiB.
+Rejected without a trial: one parse of the files per partition, which is quadratic, and spilling every reading, which charges ordered files too.
+An overwritten reading no longer carries the final value, so it counts as already stored if the cluster has any value. "Kept" now equals the number of conflicts.
+
+## A deletion before a resumed import
+
+The checkpoint and the batch IDs both say "written" for a reading that was deleted since. Comparing the acknowledged blocks too is not enough:
+a batch that was applied but not recorded is a no-op under its old ID. New IDs for every run would let an import with `overwrite` undo a correction.
+So a resumed import finishes under the old IDs, then compares everything and writes the absent readings under new ones. It costs one read of the imported range.
+
 ## What remains
 
 - A write by another client between the comparison and the upload can be overwritten. The two are concurrent, so either order is legal.
-- Beyond 4 million readings out of time order, duplicates are unknown. They are written in order, but a second run reports the earlier ones as conflicts, and `keep` after an interruption can keep one.
 - If the cluster refuses the later of two duplicate rows for its series limit, neither value is stored. The refused row is reported.

@@ -3,6 +3,8 @@ package importexport
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -150,4 +152,87 @@ func TestResumedImportSkipsALaterAcknowledgedBatch(t *testing.T) {
 	if actual := f.readReadings(`power{turbine="t2"}`)[0].Value; actual != 9.5 {
 		t.Errorf("the power of t2 is %v, expected the correction 9.5", actual)
 	}
+}
+
+// Without the count in the checkpoint, as after SIGKILL, the first batch is sent again, and its ID makes it a no-op.
+func TestResumedImportWritesDeletedReadingsAgain(t *testing.T) {
+	f := startFixture(t)
+	deletion := []string{"delete", "power", "--end", "2023-11-15T00:00:00Z", "--confirm"}
+	for _, policy := range []string{"--on-conflict=stop", overwriteFlag} {
+		for _, isAcknowledged := range []bool{true, false} {
+			stateDirectory := t.TempDir()
+			arguments := append(prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n"), policy, "--state-directory", stateDirectory)
+			interruptImport(f, 1, arguments...)
+			if !isAcknowledged {
+				clearAcknowledgedCount(t, stateDirectory)
+			}
+			requirePowerValues(f, "[1.5]")
+			f.runCommand(deletion...)
+			f.requireOutput("Wrote 1 readings again", arguments...)
+			requirePowerValues(f, "[1.5 2.5]")
+			f.runCommand(deletion...)
+		}
+	}
+}
+
+func clearAcknowledgedCount(t *testing.T, stateDirectory string) {
+	paths, err := filepath.Glob(filepath.Join(stateDirectory, "*.json"))
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("the checkpoints are %v, %v; expected 1", paths, err)
+	}
+	encoded, err := os.ReadFile(paths[0])
+	before, after, found := strings.Cut(string(encoded), `"acknowledged_count":1`)
+	if err != nil || !found {
+		t.Fatalf("the checkpoint is %s, %v; expected 1 acknowledged block", encoded, err)
+	}
+	if err := os.WriteFile(paths[0], []byte(before+`"acknowledged_count":0`+after), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The first file has 900,000 rows out of time order, and the second overwrites the row after them.
+func TestKeepAfterAnInterruptionStoresTheLaterOfManyUnorderedRows(t *testing.T) {
+	const rowCount, start = 900_000, 1700000000
+	f := startFixture(t)
+	var content strings.Builder
+	fmt.Fprintf(&content, "%d,t1,1.5\n", start+rowCount)
+	for index := range rowCount {
+		fmt.Fprintf(&content, "%d,t1,1.5\n", start+index)
+	}
+	fmt.Fprintf(&content, "%d,t2,1.5\n", start)
+	arguments := append(prepareTwoFiles(f, content.String(), fmt.Sprintf("%d,t2,2.5\n%d,t3,2.5\n", start, start)), keepFlag)
+	proxyURL := startProxy(f, func(request *http.Request) int {
+		const maxLastBatchBytes = 1024
+		if request.Header.Get("Idempotency-Key") != "" && request.ContentLength < maxLastBatchBytes {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	f.requireFailure("resumes the import", append(arguments, "--url", proxyURL)...)
+	f.requireOutput("Duplicates: 1 changed a value", append(arguments, "--restart")...)
+	if readings := f.readReadings(`power{turbine="t2"}`); len(readings) != 1 || readings[0].Value != 2.5 {
+		t.Errorf("the readings of t2 are %v, expected the later value 2.5", readings)
+	}
+}
+
+func TestResumedOverwritingNeedsNoReadAccess(t *testing.T) {
+	f := startFixture(t)
+	arguments := append(prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n"), overwriteFlag)
+	interruptImport(f, 1, arguments...)
+	proxyURL := startProxy(f, func(request *http.Request) int {
+		if request.URL.Path == "/api/v1/latest" {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	f.requireOutput("Without the role read", append(arguments, "--url", proxyURL)...)
+	requirePowerValues(f, "[1.5 2.5]")
+}
+
+func TestResumedImportReportsARefusedRowOnce(t *testing.T) {
+	f := startFixture(t, "--series-limit", "1")
+	f.writeFile("a.lp", "m,turbine=t1 power=1.5 1\n")
+	f.writeFile("b.lp", "m,turbine=t1 wind=2.5 2\n")
+	interruptImport(f, 1, "import", "a.lp", "b.lp")
+	f.requireFailure("1 rows were rejected; the first is b.lp:1: ", "import", "a.lp", "b.lp")
 }

@@ -45,7 +45,7 @@ const (
 // comparedReading is a reading of the files that the cluster may have.
 type comparedReading struct {
 	timestamp int64
-	valueHash uint64 // Of the final value of its series and timestamp.
+	valueHash uint64
 	position  position
 	block     *omissions
 	index     int32 // In its block.
@@ -84,7 +84,9 @@ func (j *job) compareFiles(ctx context.Context, state *checkpoint) (*comparison,
 		if blockIndex++; state.isAcknowledged(blockIndex) {
 			return nil
 		}
-		c.addBlock(fileIndex, b)
+		if err := c.addBlock(fileIndex, b); err != nil {
+			return err
+		}
 		if len(c.readings) < maxWindowReadings && len(c.blocks) < maxWindowBlocks {
 			return nil
 		}
@@ -131,27 +133,28 @@ func (c *comparison) findLastStored(ctx context.Context) error {
 	return nil
 }
 
-func (c *comparison) addBlock(fileIndex int, b *reader.Block) {
+func (c *comparison) addBlock(fileIndex int, b *reader.Block) error {
+	overwritten := newReadingMask(b)
+	if err := c.duplicates.markOverwritten(fileIndex, b, overwritten); err != nil {
+		return err
+	}
 	omitted := &omissions{omissionHeader{RowsHash: xxh3.Hash(b.Rows)}, newReadingMask(b)}
 	c.blocks = append(c.blocks, omitted)
 	var readingIndex int32
 	for line, current := range b.AllRows() {
-		indexes, occurrences := c.index.resolveRow(current), c.duplicates.findOccurrences(current)
+		indexes := c.index.resolveRow(current)
 		for cursor := current.Values(); cursor.Next(); readingIndex++ {
 			series := indexes[cursor.Field]
 			if lastStored, found := c.lastStored[series]; !found || current.Timestamp() > lastStored {
 				continue
 			}
-			reading := comparedReading{
+			c.readings = append(c.readings, comparedReading{
 				timestamp: current.Timestamp(), valueHash: hashValue(cursor.Value), position: newPosition(fileIndex, line),
-				block: omitted, index: readingIndex, series: series, isFinal: true,
-			}
-			if last := occurrences[series]; last.position >= reading.position {
-				reading.valueHash, reading.isFinal = last.valueHash, last.position == reading.position
-			}
-			c.readings = append(c.readings, reading)
+				block: omitted, index: readingIndex, series: series, isFinal: !overwritten.contains(int(readingIndex)),
+			})
 		}
 	}
+	return nil
 }
 
 func (c *comparison) flushWindow(ctx context.Context) error {
@@ -248,15 +251,12 @@ func (c *comparison) recordStored(reading *comparedReading, stored client.Readin
 	reading.isStored = true
 	reading.block.mask.add(int(reading.index))
 	value := convertStoredValue(stored.Value)
-	if hashValue(value) == reading.valueHash {
+	if !reading.isFinal || hashValue(value) == reading.valueHash { // An overwritten reading is never written, so it cannot conflict.
 		reading.block.EqualCount++
 		c.equalCounts[reading.position.fileIndex()]++
 		return
 	}
 	reading.block.KeptCount++
-	if !reading.isFinal {
-		return
-	}
 	if c.conflicts.Count++; len(c.conflicts.Examples) < maxConflictExamples {
 		c.conflicts.Examples = append(c.conflicts.Examples, reader.Finding{
 			Path: c.files[reading.position.fileIndex()].Path(), Line: reading.position.line(),
@@ -270,9 +270,6 @@ func (c *comparison) newConflictError() error {
 	fmt.Fprintf(&message, "the cluster has other values for %s readings, so this run wrote nothing:\n", humanize.Comma(c.conflicts.Count))
 	for _, example := range c.conflicts.Examples {
 		fmt.Fprintln(&message, " ", example)
-	}
-	if c.summary.UncheckedCount > 0 {
-		fmt.Fprintln(&message, "the files have too many readings out of time order to check for duplicates, so they may hold these values in other rows")
 	}
 	return fmt.Errorf("%sgive --on-conflict keep to keep the stored values and write the other readings, or --on-conflict overwrite to replace them", &message)
 }

@@ -58,15 +58,57 @@ func TestLargeFileMatchesModel(t *testing.T) {
 	}
 }
 
-func TestDuplicateSearchReportsItsLimit(t *testing.T) {
-	files, err := reader.OpenFiles(t.Context(), []string{writeFile(t, "m v=1 1\nm v=2 9\nm v=3 1\nm v=4 2\nm v=5 9\n")}, &reader.Options{}, io.Discard)
+// The limits force many partitions and extents.
+func TestSpilledDuplicateSearchMatchesModel(t *testing.T) {
+	const rowCount = 3000
+	random := rand.New(rand.NewPCG(2, 0))
+	var contents [2]strings.Builder
+	type modelValue struct{ rowIndex, value int }
+	latest := map[string]modelValue{}
+	var changedLines []int64
+	for rowIndex := range rowCount {
+		field, timestamp, value := random.IntN(3), random.IntN(500), random.IntN(2)
+		fmt.Fprintf(&contents[2*rowIndex/rowCount], "m u%d=1,v%d=\"%0300d\" %d\n", rowIndex, field, value, timestamp)
+		key := fmt.Sprint(field, timestamp)
+		if previous, found := latest[key]; found && previous.value != value {
+			changedLines = append(changedLines, int64(rowIndex+1))
+		}
+		latest[key] = modelValue{rowIndex, value}
+	}
+	expected := slices.Repeat([]bool{false, true}, rowCount)
+	for _, final := range latest {
+		expected[2*final.rowIndex+1] = false
+	}
+	paths := []string{writeFile(t, contents[0].String()), writeFile(t, contents[1].String())}
+	files, err := reader.OpenFiles(t.Context(), paths, &reader.Options{}, io.Discard)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer reader.CloseFiles(files)
 	dryRun := newJob(&Config{}, files)
-	dryRun.duplicates.candidateLimit = 2 * (candidateRowWeight + 1)
-	if err := dryRun.surveyFiles(t.Context(), true); err != nil || dryRun.summary.ChangedCount != 1 || dryRun.summary.UncheckedCount != 1 {
-		t.Errorf("actual %+v, %v; expected 1 changed and 1 unchecked reading", dryRun.summary, err)
+	finder := dryRun.duplicates
+	defer finder.overwritten.discardRecords()
+	finder.partitionLimit, finder.occurrences.bufferLimit, finder.overwritten.bufferLimit = 100, 10_000, 1000
+	if err := dryRun.surveyFiles(t.Context(), true); err != nil {
+		t.Fatal(err)
+	}
+	var actual []bool
+	err = dryRun.visitAllBlocks(t.Context(), func(fileIndex int, b *reader.Block) error {
+		mask := newReadingMask(b)
+		err := finder.markOverwritten(fileIndex, b, mask)
+		for index := range int(b.ReadingCount) {
+			actual = append(actual, mask.contains(index))
+		}
+		return err
+	})
+	if err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("the overwritten readings differ from the model; the error is %v", err)
+	}
+	var exampleLines []int64
+	for _, example := range dryRun.summary.Overwriting.Examples {
+		exampleLines = append(exampleLines, example.Line)
+	}
+	if count := dryRun.summary.Overwriting.Count; count != int64(len(changedLines)) || !slices.Equal(exampleLines, changedLines[:maxExamples]) {
+		t.Errorf("%d rows overwrite, first %v; expected %d, first %v", count, exampleLines, len(changedLines), changedLines[:maxExamples])
 	}
 }

@@ -40,6 +40,7 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	}
 	defer reader.CloseFiles(files)
 	job := newJob(&config, files)
+	defer job.duplicates.overwritten.discardRecords()
 	if config.Client == nil {
 		err = job.surveyFiles(ctx, true)
 	} else {

@@ -130,7 +130,15 @@ func (j *job) loadFiles(ctx context.Context) error {
 	if err := state.create(); err != nil {
 		return err
 	}
-	if err := j.uploadFiles(ctx, state, stored); err != nil {
+	j.summary.SkippedCounts = state.Skipped
+	_, err = j.uploadFiles(ctx, state, stored, &j.summary.SkippedCounts)
+	if err == nil && isResumed {
+		err = j.rewriteAbsentReadings(ctx)
+	}
+	if err == nil && len(j.refusedRows) > 0 {
+		j.summary.SeriesCount, err = j.countStoredSeries(ctx)
+	}
+	if err != nil {
 		if err = errors.Join(err, state.save()); state.path == "" {
 			return fmt.Errorf("%w\nsome rows may be stored", err)
 		}
@@ -141,6 +149,27 @@ func (j *job) loadFiles(ctx context.Context) error {
 		return fmt.Errorf("%w\nsome rows may be stored; %s resumes the import", err, command)
 	}
 	return state.remove()
+}
+
+// rewriteAbsentReadings ends a resumed import. Neither the checkpoint nor a batch ID shows that a reading of an earlier attempt
+// was deleted since, so it compares all blocks, and writes the absent readings under new batch IDs.
+func (j *job) rewriteAbsentReadings(ctx context.Context) error {
+	state := newCheckpoint()
+	compared, err := j.compareFiles(ctx, state)
+	if compared.output != nil {
+		defer compared.output.file.Close()
+	}
+	if isForbidden(err) && j.OnConflict == OverwriteStored {
+		fmt.Fprintln(j.Log, "Without the role read, readings that were deleted since the interruption stay absent; the same command writes them again.")
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("comparing with the stored values: %w", err)
+	}
+	acceptedCount := j.summary.ReadingCount
+	sentCount, err := j.uploadFiles(ctx, state, compared.output, &SkippedCounts{})
+	j.summary.RewrittenCount = sentCount - (acceptedCount - j.summary.ReadingCount) // recordRefusal lowers ReadingCount.
+	return err
 }
 
 // checkComparison takes the results of compareFiles, and fails unless the import may write.
@@ -162,12 +191,12 @@ func (j *job) checkComparison(compared *comparison, err error) error {
 	return nil
 }
 
-// uploadFiles writes the blocks that state does not count, without the readings in stored, which may be nil.
-func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissionFile) error {
+// uploadFiles writes the blocks that state does not count, without the refused rows and the readings in stored, which may be nil.
+// It adds the latter to skipped, and returns the number of readings that it sent.
+func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissionFile, skipped *SkippedCounts) (sentCount int64, err error) {
 	sender := &uploader{config: j.Config, checkpoint: state, savedAt: time.Now(), reportRefusal: j.recordRefusal}
-	j.summary.SkippedCounts = state.Skipped
 	blockIndex := -1
-	err := j.visitAllBlocks(ctx, func(fileIndex int, b *reader.Block) (err error) {
+	err = j.visitAllBlocks(ctx, func(fileIndex int, b *reader.Block) (err error) {
 		if blockIndex++; state.isAcknowledged(blockIndex) {
 			return nil
 		}
@@ -177,9 +206,15 @@ func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissi
 				return err
 			}
 		}
-		j.summary.add(omitted.SkippedCounts)
-		j.duplicates.markOverwritten(fileIndex, b, omitted.mask)
+		skipped.add(omitted.SkippedCounts)
+		if err := j.duplicates.markOverwritten(fileIndex, b, omitted.mask); err != nil {
+			return err
+		}
+		j.markRefused(fileIndex, b, omitted.mask)
 		removeReadings(b, omitted.mask)
+		for _, fieldCount := range b.FieldCounts {
+			sentCount += int64(fieldCount)
+		}
 		return sender.sendBlock(ctx, b, &pendingBlock{index: blockIndex, fileIndex: fileIndex, skipped: omitted.SkippedCounts})
 	})
 	if err == nil {
@@ -187,10 +222,21 @@ func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissi
 	}
 	if err != nil {
 		sender.recordFinishedBlocks(ctx)
-	} else if len(j.refusedRows) > 0 {
-		j.summary.SeriesCount, err = j.countStoredSeries(ctx)
 	}
-	return err
+	return sentCount, err
+}
+
+// markRefused adds to mask the readings of the rows that the cluster has refused in this run, so that each is reported once.
+func (j *job) markRefused(fileIndex int, b *reader.Block, mask readingMask) {
+	firstReading := 0
+	for rowIndex, fieldCount := range b.FieldCounts {
+		if j.refusedRows.contains(newPosition(fileIndex, b.Lines[rowIndex])) {
+			for fieldIndex := range int(fieldCount) {
+				mask.add(firstReading + fieldIndex)
+			}
+		}
+		firstReading += int(fieldCount)
+	}
 }
 
 func (j *job) recordRejections(fileIndex int, rejected reader.Findings) {

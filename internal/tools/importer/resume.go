@@ -24,7 +24,7 @@ type checkpoint struct {
 	Version  int    `json:"version"`
 	ImportID string `json:"import_id"`
 	// AcknowledgedCount is the number of leading blocks that are stored, and LaterIndexes lists the other stored ones in ascending order.
-	// A resumed import neither compares nor sends them, so a correction of their readings is no conflict.
+	// A resumed import writes only their absent readings, so a correction of the others is no conflict.
 	AcknowledgedCount int   `json:"acknowledged_count"`
 	LaterIndexes      []int `json:"later_indexes,omitempty"`
 	// Skipped counts the readings of those blocks that were not written.
@@ -83,9 +83,14 @@ func identifyImport(config *Config, files []*reader.File) (string, error) {
 	return fmt.Sprintf("%x", xxh3.Hash128(encoded).Bytes()), err
 }
 
+// newCheckpoint returns a checkpoint with a new ImportID and without a path.
+func newCheckpoint() *checkpoint {
+	return &checkpoint{Version: checkpointVersion, ImportID: rand.Text()}
+}
+
 // openCheckpoint returns the checkpoint of an interrupted import of the same files, or an unsaved new one.
 func openCheckpoint(config *Config, files []*reader.File) (state *checkpoint, isResumed bool, err error) {
-	state = &checkpoint{Version: checkpointVersion, ImportID: rand.Text()}
+	state = newCheckpoint()
 	identity, err := identifyImport(config, files)
 	if err != nil || identity == "" {
 		return state, false, err

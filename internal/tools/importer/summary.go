@@ -46,8 +46,8 @@ type Summary struct {
 	// the import, with another or the same value. Overwriting has the rows of the former.
 	ChangedCount, RepeatedCount int64
 	Overwriting                 reader.Findings
-	// UncheckedCount is the number of readings out of time order that were not compared.
-	UncheckedCount int64
+	// RewrittenCount is the number of readings that a resumed import found absent at its end, and wrote again.
+	RewrittenCount int64
 }
 
 // Print writes the summary for a terminal.
@@ -58,6 +58,9 @@ func (s *Summary) Print(output io.Writer) {
 	}
 	fmt.Fprintf(output, "%s %s readings in %s series from %s rows; %s cells had no value.\n", verb,
 		humanize.Comma(s.ReadingCount-s.EqualCount-s.KeptCount), humanize.Comma(int64(s.SeriesCount)), humanize.Comma(s.RowCount), humanize.Comma(s.MissingCount))
+	if s.RewrittenCount > 0 {
+		fmt.Fprintf(output, "Wrote %s readings again that the cluster no longer had after the interruption.\n", humanize.Comma(s.RewrittenCount))
+	}
 	if s.EqualCount > 0 {
 		fmt.Fprintf(output, "Skipped %s readings that were already stored.\n", humanize.Comma(s.EqualCount))
 	}
@@ -66,13 +69,10 @@ func (s *Summary) Print(output io.Writer) {
 	}
 	if duplicateCount := s.ChangedCount + s.RepeatedCount; duplicateCount > 0 {
 		fmt.Fprintf(output, "Duplicates: %s changed a value and %s repeated one", humanize.Comma(s.ChangedCount), humanize.Comma(s.RepeatedCount))
-		if s.UncheckedCount == 0 && s.Rejected.Count == 0 {
+		if s.Rejected.Count == 0 {
 			fmt.Fprintf(output, ", which leaves %s readings", humanize.Comma(s.ReadingCount-duplicateCount))
 		}
 		fmt.Fprintln(output, ".")
-	}
-	if s.UncheckedCount > 0 {
-		fmt.Fprintf(output, "Another %s readings were out of time order, too many to check for duplicates.\n", humanize.Comma(s.UncheckedCount))
 	}
 	printFindings(output, s.Overwriting, "overwrote an earlier row's values. If they are distinct events, import their file alone, and list in --tags all present tags and a column that tells them apart, which starts new series", 5)
 	printFindings(output, s.Rejected, "were rejected", maxExamples)
