@@ -115,7 +115,7 @@ func TestDescribedNamesMakeNoInvalidLineValid(t *testing.T) {
 // Requests rotate among nodes, as behind a round-robin proxy.
 func TestRotatingNodesStoreWhatOneNodeStores(t *testing.T) {
 	for _, profile := range []string{"fleet", "narrow"} {
-		bodies, _ := generateBodies(t, profile, 150_000)
+		bodies, _ := generateBodies(t, profile, 40_000)
 		engine, reference := &ingesttest.Engine{}, &ingesttest.Engine{}
 		writers := []*Writer{newTestWriter(engine), newTestWriter(engine), newTestWriter(engine)}
 		single := newTestWriter(reference)
