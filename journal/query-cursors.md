@@ -78,6 +78,18 @@ After five minutes of data, no further change to the dashboards promised much mo
 | Taking the fleet mean's field at apply | 1.5% for advancing the windows, of which a third updates the table and would remain |
 | One cached run per series for a sensor's hour | 1.0% for reading the columns and 0.6% for finding the source. Both grow with the hour's segments, and the benchmark's panels rarely repeat |
 
+## On a quiet machine
+
+The full `fleet` with 1,000 dashboards, three nodes of four cores, alternating runs, in millions of readings per server CPU second. Every data check passed.
+
+| Runs | Baseline | This design | Ratio of the medians |
+|---|---|---|---|
+| 60 s after a preload of 3 minutes; before the prefetch | 0.4.0: 2.31, 2.34, 2.42 | 2.21, 2.28, 2.22 | 0.95 |
+| 75 s after a preload of 6 minutes; with it | 0.5.0: 1.16, 1.19, 1.10 | 2.04, 1.90, 2.02 | 1.74 |
+
+The name checksums are about half of the gap to 0.4.0. A profile showed no other new function above 0.5%.
+The second series also timed `BenchmarkWriteStages/fleet` before and after the division of the store, which a busy machine had shown as slower. Its flush, merge, rollup and dense stages agree within their ranges.
+
 ## Tried and not kept
 
 - **Handing a page's buffer to the cursor, in place of the copy.** The copy was 0.5% of a server's profile, but the benchmark's share went only from 25% and 25% to 25% and 23%. Presumably the encoder then takes the cache misses of the cold buffer.

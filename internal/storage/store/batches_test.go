@@ -175,9 +175,10 @@ func TestLookupOfALiveBatchDoesNotAllocate(t *testing.T) {
 	replica := openReplica(t, memfs.New(), SharedOptions{})
 	for number := range uint64(3) { // The batches end up in a segment, a frozen memtable and the active one.
 		replica.applyNext(encodeNamedRows(row.BatchHeader{HasID: true, Key: makeBatchKey(number, 1)}, 1, "t0"))
-		if number == 0 {
+		switch number {
+		case 0:
 			requireNoError(t, replica.flushAll())
-		} else if number == 1 {
+		case 1:
 			replica.Seal(makePosition(replica.applied))
 		}
 	}
