@@ -87,7 +87,7 @@ The full `fleet` with 1,000 dashboards, three nodes of four cores, alternating r
 | 60 s after a preload of 3 minutes; before the prefetch | 0.4.0: 2.31, 2.34, 2.42 | 2.21, 2.28, 2.22 | 0.95 |
 | 75 s after a preload of 6 minutes; with it | 0.5.0: 1.16, 1.19, 1.10 | 2.04, 1.90, 2.02 | 1.74 |
 
-The name checksums are about half of the gap to 0.4.0. A profile showed no other new function above 0.5%.
+The name checksums take 2.5% of the CPU time, which is about half of the gap to 0.4.0. The rest is not identified.
 The second series also timed `BenchmarkWriteStages/fleet` before and after the division of the store, which a busy machine had shown as slower. Its flush, merge, rollup and dense stages agree within their ranges.
 
 ## Tried and not kept
