@@ -78,3 +78,7 @@ A simulation of the last stage gives 930 to 1,050 s with the costs of this run, 
 | `run_lint`; `run_vet` | 318; 34 |
 
 The fleet's pause got its cores before `go test` had linked the tests, and the largest test then waited for two minutes. It now enters the queue later, and the previous releases are built at once.
+
+## On a quiet machine
+
+With 6 cores the race tests were the longest job, at 918 s of a run of 1,060 s beside other work. With 8 cores and recorded costs, a run on a quiet machine took about 625 s, with a warm build cache and 2% of steal time.

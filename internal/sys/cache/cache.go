@@ -68,7 +68,7 @@ func New[Key comparable, Value any](budget *memory.Budget, partitionCount int) *
 func (t *table[Key, Value]) lockPartition(key Key) *partition[Key, Value] {
 	found := &t.partitions[0]
 	if len(t.partitions) > 1 {
-		found = &t.partitions[maphash.Comparable(t.seed, key)%uint64(len(t.partitions))]
+		found = &t.partitions[hashKey(t.seed, key)%uint64(len(t.partitions))]
 	}
 	found.mutex.Lock()
 	return found
@@ -244,4 +244,12 @@ func (p *partition[Key, Value]) removeEntry(index int32) (freedBytes int64) {
 		}
 	}
 	return removed.sizeBytes
+}
+
+// hashKey hashes a string directly, because maphash.Comparable allocates for one in a purego build.
+func hashKey[K comparable](seed maphash.Seed, key K) uint64 {
+	if text, isString := any(key).(string); isString {
+		return maphash.String(seed, text)
+	}
+	return maphash.Comparable(seed, key)
 }
