@@ -25,6 +25,7 @@ type benchCommand struct {
 	WarmUp              time.Duration `group:"Load" default:"10s" help:"Load before the measurement, in whole seconds."`
 	Duration            time.Duration `group:"Load" help:"Length of the measurement (default: 1m; history: until it is loaded)."`
 	Rate                float64       `group:"Load" xor:"loop" help:"Open loop: readings per second of all partitions, such as 4e6 (default: real time)."`
+	Speedup             int           `group:"Load" default:"1" help:"Send a representative 1/N of the farms N times as fast, so that a short run covers hours of each shard's life."`
 	Concurrency         int           `group:"Load" xor:"loop,burst" help:"Closed loop with this many live batches in flight."`
 	BurstRate           float64       `group:"Load" xor:"burst" help:"Open loop: readings per second during bursts."`
 	BurstPeriod         time.Duration `group:"Load" default:"1m" help:"Each period ends with a burst."`
@@ -114,12 +115,21 @@ func createOutput(path string) (*os.File, error) {
 }
 
 func (c *benchCommand) buildConfig() (bench.Config, error) {
+	if c.Speedup < 1 || c.Speedup > 1 && c.Partitions > 1 {
+		return bench.Config{}, fmt.Errorf("--speedup is %d with %d partitions, expected 1, or more with a single partition", c.Speedup, c.Partitions)
+	}
 	if c.Start.IsZero() {
-		c.Start = cmp.Or(c.LaunchTime, time.Now().Truncate(time.Millisecond)).Add(-c.Preload)
+		// Timestamps that run ahead of the wall clock would count as those of a wrong clock.
+		lead := time.Duration(c.Speedup-1) * (c.WarmUp + cmp.Or(c.Duration, time.Minute))
+		c.Start = cmp.Or(c.LaunchTime, time.Now().Truncate(time.Millisecond)).Add(-c.Preload - lead)
 	}
 	fleet, err := c.buildFleet()
 	if err != nil {
 		return bench.Config{}, err
+	}
+	if c.Speedup > 1 {
+		c.Rate = cmp.Or(c.Rate, fleet.TotalRate)
+		fleet = fleet.SelectSubset(c.Speedup)
 	}
 	if c.BatchIDs != nil {
 		fleet.BatchIDs = *c.BatchIDs

@@ -34,12 +34,13 @@ type CheckConfig struct {
 
 // CheckResult is the outcome of the check. The counts add up over all checked views.
 type CheckResult struct {
-	Series        int64    `json:"series"`   // Compared by count and sum.
-	Readings      int64    `json:"readings"` // In those series.
-	ExactReadings int64    `json:"exact_readings"`
-	MismatchCount int64    `json:"mismatch_count"`
-	Mismatches    []string `json:"mismatches,omitempty"` // The first few.
-	Seconds       float64  `json:"seconds"`
+	Series        int64          `json:"series"`   // Compared by count and sum.
+	Readings      int64          `json:"readings"` // In those series.
+	ExactReadings int64          `json:"exact_readings"`
+	Answers       map[string]int `json:"answers"` // Compared dashboard answers, by query kind.
+	MismatchCount int64          `json:"mismatch_count"`
+	Mismatches    []string       `json:"mismatches,omitempty"` // The first few.
+	Seconds       float64        `json:"seconds"`
 }
 
 // view is a way to read the data: a follower read of followerURL or, if that
@@ -53,13 +54,14 @@ type checker struct {
 	config   *Config
 	client   *httpClient
 	turbines []checkedTurbine
+	sampler  *answerSampler // Nil without native dashboards.
 
 	mutex  sync.Mutex
 	result CheckResult
 }
 
 func newChecker(config *Config, client *httpClient) *checker {
-	return &checker{config: config, client: client, turbines: listTurbines(config.Fleet)}
+	return &checker{config: config, client: client, turbines: listTurbines(config.Fleet), result: CheckResult{Answers: map[string]int{}}}
 }
 
 // computePeriod returns the range of the timestamps in the first countTicks(gateway) batches of each gateway.
@@ -93,7 +95,7 @@ func (c *checker) requireEmptyPeriod(ctx context.Context) error {
 	return nil
 }
 
-// run compares the count and sum of every series, and each reading of a sample of turbines.
+// run compares the count and sum of every series, each reading of a sample of turbines, and the sampled dashboard answers.
 func (c *checker) run(ctx context.Context, ledgers []ledger) (*CheckResult, error) {
 	began := time.Now()
 	period := c.computePeriod(func(gateway *generator.Gateway) int64 { return int64(len(ledgers[gateway.Index].states)) })
@@ -102,6 +104,12 @@ func (c *checker) run(ctx context.Context, ledgers []ledger) (*CheckResult, erro
 	group.SetLimit(max(4, min(runtime.GOMAXPROCS(0), 16), min(len(c.client.URLs), 48)))
 	random := rand.New(rand.NewPCG(c.config.Fleet.Config.Seed, 1))
 	sampleRanks := random.Perm(len(c.turbines))
+	for _, sample := range c.sampler.listAnswers() {
+		group.Go(func() error {
+			c.compareAnswer(sample, ledgers, period)
+			return nil
+		})
+	}
 	for index, turbine := range c.turbines {
 		if ctx.Err() != nil {
 			break
@@ -142,15 +150,19 @@ func selectWindow(turbine checkedTurbine, period timeRange, position float64) ti
 }
 
 func (c *checker) reportMismatch(v view, turbine checkedTurbine, format string, arguments ...any) {
+	origin := "leader read"
+	if v.followerURL != "" {
+		origin = "follower read of " + v.followerURL
+	}
+	c.addMismatch(fmt.Sprintf("%s, turbine %s: %s", origin, turbine.Name, fmt.Sprintf(format, arguments...)))
+}
+
+func (c *checker) addMismatch(description string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.result.MismatchCount++
 	if len(c.result.Mismatches) < maximumListedMismatches {
-		origin := "leader read"
-		if v.followerURL != "" {
-			origin = "follower read of " + v.followerURL
-		}
-		c.result.Mismatches = append(c.result.Mismatches, fmt.Sprintf("%s, turbine %s: %s", origin, turbine.Name, fmt.Sprintf(format, arguments...)))
+		c.result.Mismatches = append(c.result.Mismatches, description)
 	}
 }
 

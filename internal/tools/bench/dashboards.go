@@ -3,10 +3,10 @@ package bench
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/url"
 	"slices"
@@ -101,6 +101,10 @@ func newQueryBuilder(config *Config) (*queryBuilder, error) {
 type query struct {
 	kind, path string
 	parameters url.Values
+
+	// What the query selects, for the check. An empty name selects all.
+	farm, turbine, sensor string
+	period                timeRange
 }
 
 // formatSelector takes label names and values alternately.
@@ -138,7 +142,13 @@ func (b *queryBuilder) drawQuery(now int64) query {
 	if b.config.PromQL {
 		return b.buildPromQLQuery(kind, matchers, now)
 	}
-	return buildNativeQuery(kind, formatSelector(b.bucket, matchers...), now)
+	q := buildNativeQuery(kind, formatSelector(b.bucket, matchers...), now)
+	labels := map[string]string{}
+	for pair := range slices.Chunk(matchers, 2) {
+		labels[pair[0]] = pair[1]
+	}
+	q.farm, q.turbine, q.sensor = labels["farm"], labels["turbine"], labels["__name__"]
+	return q
 }
 
 // computeYear returns the 365 UTC days that end with the day of now.
@@ -148,27 +158,29 @@ func computeYear(now int64) (start, end int64) {
 }
 
 func buildNativeQuery(kind, selector string, now int64) query {
-	parameters := url.Values{"match[]": {selector}, "end": {formatTime(now)}}
+	q := query{kind: kind, path: "/api/v1/aggregate", parameters: url.Values{"match[]": {selector}}, period: timeRange{math.MinInt64, now}}
 	switch kind {
 	case "turbine-latest", "farm-latest":
-		parameters.Set("end", formatTime(now+int64(10*time.Minute))) // The API's default, in data time.
-		return query{kind, "/api/v1/latest", parameters}
+		q.path, q.period.end = "/api/v1/latest", now+int64(10*time.Minute) // The API's default, in data time.
 	case "sensor-hour":
-		parameters.Set("start", formatTime(now-int64(time.Hour)))
-		return query{kind, "/api/v1/readings", parameters}
+		q.path, q.period.start = "/api/v1/readings", now-int64(time.Hour)
 	case "fleet-mean":
-		parameters.Set("start", formatTime(now-int64(5*time.Minute)))
+		q.period.start = now - int64(5*time.Minute)
 	default:
-		start, end := computeYear(now)
-		parameters.Set("start", formatTime(start))
-		parameters.Set("end", formatTime(end))
-		parameters.Set("step", "1d")
+		q.period.start, q.period.end = computeYear(now)
+		q.parameters.Set("step", "1d")
 	}
-	parameters.Set("functions", "mean")
+	if q.period.start != math.MinInt64 {
+		q.parameters.Set("start", formatTime(q.period.start))
+	}
+	q.parameters.Set("end", formatTime(q.period.end))
+	if q.path == "/api/v1/aggregate" {
+		q.parameters.Set("functions", "mean")
+	}
 	if strings.HasPrefix(kind, "fleet-") {
-		parameters.Set("group_by", "")
+		q.parameters.Set("group_by", "")
 	}
-	return query{kind, "/api/v1/aggregate", parameters}
+	return q
 }
 
 func (b *queryBuilder) buildPromQLQuery(kind string, matchers []string, now int64) query {
@@ -187,17 +199,17 @@ func (b *queryBuilder) buildPromQLQuery(kind string, matchers []string, now int6
 		expression = `label_replace(avg_over_time(` + expression + `[1d]),"sensor","$1","__name__","(.*)")`
 	}
 	if !strings.HasSuffix(kind, "-year") {
-		return query{kind, "/api/v1/query", url.Values{"query": {expression}, "time": {formatTime(now)}}}
+		return query{kind: kind, path: "/api/v1/query", parameters: url.Values{"query": {expression}, "time": {formatTime(now)}}}
 	}
 	start, end := computeYear(now)
-	return query{kind, "/api/v1/query_range", url.Values{
+	return query{kind: kind, path: "/api/v1/query_range", parameters: url.Values{
 		"query": {expression}, "start": {formatTime(start + int64(day))}, "end": {formatTime(end)}, "step": {"1d"},
 	}}
 }
 
 // runDashboards sends queries in an open loop until dispatchCtx ends, and waits for their answers.
 // At most one query per dashboard is in flight; any further wait is part of the latency.
-func runDashboards(ctx, dispatchCtx context.Context, builder *queryBuilder, l *load) {
+func runDashboards(ctx, dispatchCtx context.Context, builder *queryBuilder, sampler *answerSampler, l *load) {
 	client := newDashboardClient(l.client.Target, builder.config.Count)
 	defer client.close()
 	var group errgroup.Group
@@ -208,8 +220,18 @@ func runDashboards(ctx, dispatchCtx context.Context, builder *queryBuilder, l *l
 			break
 		}
 		q := builder.drawQuery(l.dataTime.Load())
+		sample := sampler.selectQuery(q)
 		group.Go(func() error {
-			empty, err := sendQuery(ctx, client, l.client.selectURL(index), q)
+			var body bytes.Buffer
+			output := io.Discard
+			if sample != nil {
+				sample.recordRequest(l.ledgers)
+				output = &body
+			}
+			empty, err := sendQuery(ctx, client, l.client.selectURL(index), q, output)
+			if sample != nil && err == nil {
+				sample.recordAnswer(l.ledgers, body.Bytes())
+			}
 			if ctx.Err() == nil {
 				l.recorder.recordQuery(q.kind, due, empty, err)
 			}
@@ -219,14 +241,18 @@ func runDashboards(ctx, dispatchCtx context.Context, builder *queryBuilder, l *l
 	_ = group.Wait() // No goroutine returns an error.
 }
 
-// sendQuery reads the whole answer and reports whether it has no series.
-func sendQuery(ctx context.Context, client *httpClient, urlIndex int, q query) (empty bool, err error) {
+// sendQuery copies the whole answer to output, and reports whether it has no series.
+func sendQuery(ctx context.Context, client *httpClient, urlIndex int, q query, output io.Writer) (empty bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	err = client.get(ctx, client.URLs[urlIndex], q.path, q.parameters, func(body io.Reader) error {
 		head, err := io.ReadAll(io.LimitReader(body, 256))
 		empty = !bytes.Contains(head, []byte(`"labels"`)) && !bytes.Contains(head, []byte(`"metric"`))
-		return errors.Join(err, discardBody(body))
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(output, io.MultiReader(bytes.NewReader(head), body))
+		return err
 	})
 	return empty, err
 }

@@ -134,17 +134,25 @@ type expectedReading struct {
 	required           bool
 }
 
-// listReadings returns every reading of turbine in period that the server may hold.
-func (o *oracle) listReadings(turbine checkedTurbine, period timeRange) map[readingKey]expectedReading {
-	readings := map[readingKey]expectedReading{}
+// visitReadings calls visit for every reading of turbine in period that the server may hold.
+// If sensor is not empty, it omits the other fields.
+func (o *oracle) visitReadings(turbine checkedTurbine, period timeRange, sensor string, visit func(readingKey, expectedReading)) {
 	o.visitRows(turbine, period, func(row *generator.Row, alternatives []generator.Field, required bool) {
 		if alternatives == nil {
 			alternatives = row.Fields
 		}
 		for index, field := range row.Fields {
-			key := readingKey{field.Sensor.Name, row.Fields[0].Sensor.NodeID(), row.Timestamp}
-			readings[key] = expectedReading{field.Value, alternatives[index].Value, required}
+			if sensor == "" || sensor == field.Sensor.Name {
+				key := readingKey{field.Sensor.Name, row.Fields[0].Sensor.NodeID(), row.Timestamp}
+				visit(key, expectedReading{field.Value, alternatives[index].Value, required})
+			}
 		}
 	})
+}
+
+// listReadings returns every reading of turbine in period that the server may hold.
+func (o *oracle) listReadings(turbine checkedTurbine, period timeRange) map[readingKey]expectedReading {
+	readings := map[readingKey]expectedReading{}
+	o.visitReadings(turbine, period, "", func(key readingKey, expected expectedReading) { readings[key] = expected })
 	return readings
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/tools/generator"
@@ -26,6 +27,8 @@ type ledger struct {
 	mutex    sync.Mutex
 	finished sync.Cond
 	states   []batchState // Indexed by tick.
+	// firstPending is the least tick that has not finished.
+	firstPending int64
 }
 
 func newLedgers(fleet *generator.Fleet) []ledger {
@@ -47,6 +50,9 @@ func (l *ledger) finish(tick int64, state batchState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.states[tick] = state
+	for l.firstPending < int64(len(l.states)) && l.states[l.firstPending] != statePending {
+		l.firstPending++
+	}
 	l.finished.Broadcast()
 }
 
@@ -59,6 +65,38 @@ func (l *ledger) waitForTicks(ticks []int64) {
 			l.finished.Wait()
 		}
 	}
+}
+
+func (l *ledger) countTicks() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return int64(len(l.states))
+}
+
+// ledgerSnapshot says which batches of a gateway were concurrent with a query.
+type ledgerSnapshot struct {
+	firstTick int64        // Earlier batches had finished when the query began.
+	states    []batchState // From firstTick on, when the query began.
+	endTick   int64        // Batches from this one on were dispatched after its answer.
+}
+
+// takeSnapshot leaves endTick to the caller.
+func (l *ledger) takeSnapshot() ledgerSnapshot {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return ledgerSnapshot{firstTick: l.firstPending, states: slices.Clone(l.states[l.firstPending:])}
+}
+
+// buildStates returns the states for the query: a concurrent batch may be visible or not, unless it was rejected.
+func (s ledgerSnapshot) buildStates(final []batchState) []batchState {
+	states := slices.Clone(final[:s.endTick])
+	for offset := range states[s.firstTick:] {
+		isConcurrent := offset >= len(s.states) || s.states[offset] == statePending
+		if state := &states[s.firstTick+int64(offset)]; isConcurrent && *state != stateAbsent {
+			*state = stateUnknown
+		}
+	}
+	return states
 }
 
 // lookUp returns the state of any tick. It may be called only after the load has ended.

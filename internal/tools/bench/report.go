@@ -202,6 +202,13 @@ func (r *Report) WriteText(output io.Writer) {
 	if check := r.Check; check != nil {
 		printLine("check", "%d mismatches; count and sum of %d series (%d readings), %d exact readings, in %.1f s",
 			check.MismatchCount, check.Series, check.Readings, check.ExactReadings, check.Seconds)
+		var counts []string
+		for _, kind := range slices.Sorted(maps.Keys(check.Answers)) {
+			counts = append(counts, fmt.Sprintf("%d %s", check.Answers[kind], kind))
+		}
+		if len(counts) > 0 {
+			printLine("checked answers", "%s", strings.Join(counts, ", "))
+		}
 		for _, mismatch := range check.Mismatches {
 			printLine("mismatch", "%s", mismatch)
 		}

@@ -26,14 +26,19 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	var dataChecker *checker
+	var sampler *answerSampler
 	if config.Check.Enabled && !config.DisableWrites {
 		dataChecker = newChecker(&config, client)
+		if config.Dashboards.Count > 0 && !config.Dashboards.PromQL {
+			sampler = newAnswerSampler(config.Fleet)
+			dataChecker.sampler = sampler
+		}
 		if err := dataChecker.requireEmptyPeriod(ctx); err != nil {
 			return nil, err
 		}
 	}
 	servers := newMonitor(config.Monitor, client)
-	report, ledgers, err := measureLoad(ctx, &config, client, servers)
+	report, ledgers, err := measureLoad(ctx, &config, client, servers, sampler)
 	if err != nil || dataChecker == nil {
 		return report, err
 	}
@@ -78,7 +83,7 @@ func waitForReplicas(ctx context.Context, servers *monitor, timeout time.Duratio
 }
 
 // measureLoad runs the writes and the dashboards, and samples each second until both have finished.
-func measureLoad(parentCtx context.Context, config *Config, client *httpClient, servers *monitor) (*Report, []ledger, error) {
+func measureLoad(parentCtx context.Context, config *Config, client *httpClient, servers *monitor, sampler *answerSampler) (*Report, []ledger, error) {
 	queries, err := newQueryBuilder(config)
 	if err != nil {
 		return nil, nil, err
@@ -113,7 +118,7 @@ func measureLoad(parentCtx context.Context, config *Config, client *httpClient, 
 		})
 	}
 	if config.Dashboards.Count > 0 {
-		workers.Go(func() { runDashboards(ctx, dispatchCtx, queries, writes) })
+		workers.Go(func() { runDashboards(ctx, dispatchCtx, queries, sampler, writes) })
 	}
 	if config.Monitor.ReplicaLag {
 		workers.Go(func() { servers.pollReplicaLag(dispatchCtx) })
