@@ -149,7 +149,8 @@ type Status struct {
 
 // Counters are a Host's totals since it was opened.
 type Counters struct {
-	Batches batching.Counts
+	Batches      batching.Counts
+	FramesByKind frame.Counts
 
 	ReceivedEntryBytes, ReceivedSegmentBytes         int64
 	SentFrames, Syncs, FailedSyncs                   int64

@@ -199,7 +199,8 @@ func (h *Host) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
 // Counters returns the Host's totals.
 func (h *Host) Counters() Counters {
 	counters := h.counters
-	counters.SentFrames = h.outbox.SentCount()
+	counters.FramesByKind = h.outbox.SentCounts()
+	counters.SentFrames = counters.FramesByKind.Sum()
 	counters.Batches = h.scheduler.Counts()
 	counters.Resends = h.router.ResendCount()
 	return counters

@@ -48,6 +48,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		map[string]int64{"immediate": counters.Batches.Immediate, "concurrent": counters.Batches.Concurrent, "aligned": counters.Batches.Aligned})
 	emit(counter, "malformed_entries_total", "Log entries that local replicas skipped because a row was malformed.", written.MalformedBatches)
 	emit(counter, "frames_sent_total", "Replication frames sent to peers.", counters.SentFrames)
+	emitKinds(counter, "frames_sent_by_kind_total", "Replication frames sent to peers, by the kind of their first record.", counters.FramesByKind.MapByName())
 	emit(counter, "wal_syncs_total", "Frames synced to the write-ahead log.", counters.Syncs)
 	emit(counter, "wal_failed_syncs_total", "Failed writes of the write-ahead log.", counters.FailedSyncs)
 	emit(counter, "leader_starts_total", "Terms in which a local replica became leader.", counters.LeaderStarts)

@@ -34,7 +34,7 @@ type Outbox struct {
 	loopback      pendingFrame
 	spareLoopback []byte
 	lastSequence  uint64
-	sentCount     int64
+	sentCounts    Counts
 }
 
 // pendingFrame is the frame under construction for one node.
@@ -43,6 +43,7 @@ type pendingFrame struct {
 	data     []byte
 	attempts []Attempt
 	isQueued bool
+	cause    cause
 }
 
 // NewOutbox returns an empty Outbox.
@@ -68,6 +69,10 @@ func (o *Outbox) findFrame(node topology.NodeID) *pendingFrame {
 
 // beginRecord returns the node's frame, which now ends in the record's header.
 func (o *Outbox) beginRecord(node topology.NodeID, kind Kind, shard topology.ShardID) *pendingFrame {
+	return o.beginRecordWithCause(node, kind, shard, findRecordCause(kind))
+}
+
+func (o *Outbox) beginRecordWithCause(node topology.NodeID, kind Kind, shard topology.ShardID, recordCause cause) *pendingFrame {
 	f := o.findFrame(node)
 	if f != &o.loopback {
 		if !f.isQueued {
@@ -79,6 +84,7 @@ func (o *Outbox) beginRecord(node topology.NodeID, kind Kind, shard topology.Sha
 		}
 	}
 	if len(f.data) == 0 {
+		f.cause = recordCause
 		o.lastSequence++
 		f.data = Header{Incarnation: o.options.Incarnation, Sequence: o.lastSequence}.Append(f.data)
 	}
@@ -88,7 +94,7 @@ func (o *Outbox) beginRecord(node topology.NodeID, kind Kind, shard topology.Sha
 
 // AddMessage adds a consensus message to the frame of its receiver.
 func (o *Outbox) AddMessage(shard topology.ShardID, message *consensus.Message) {
-	f := o.beginRecord(message.To.Node(), KindMessage, shard)
+	f := o.beginRecordWithCause(message.To.Node(), KindMessage, shard, findMessageCause(message.Kind))
 	f.data = message.Append(f.data)
 }
 
@@ -136,8 +142,8 @@ func (o *Outbox) HasFrame(node topology.NodeID) bool {
 	return f != nil && f.isQueued
 }
 
-// SentCount returns the number of frames that were sent so far.
-func (o *Outbox) SentCount() int64 { return o.sentCount }
+// SentCounts returns the numbers of frames that were sent so far.
+func (o *Outbox) SentCounts() Counts { return o.sentCounts }
 
 // Flush sends the frames for other nodes, with batching in their headers.
 func (o *Outbox) Flush(batching Batching) {
@@ -150,7 +156,7 @@ func (o *Outbox) Flush(batching Batching) {
 }
 
 func (o *Outbox) sendFrame(f *pendingFrame) {
-	o.sentCount++
+	o.sentCounts[f.cause]++
 	if !o.options.Send(f.node, f.data) {
 		for _, attempt := range f.attempts {
 			o.options.HandleUnsent(attempt)
