@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -38,6 +39,7 @@ type Download struct {
 	descriptor Descriptor
 	path       string
 	file       vfs.File // Nil after Finish, Close or an error.
+	space      *diskspace.Reservation
 	hasher     *xxh3.Hasher
 
 	receivedBytes, syncedBytes int64
@@ -61,7 +63,7 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 	if partial := s.swapPartial(partialDownload{}); partial.path != "" {
 		download.path = partial.path
 		if partial.file == descriptor.Files[0] && download.resume() == nil {
-			return download, nil
+			return download.reserveSpace()
 		}
 		download.discard()
 	}
@@ -75,7 +77,18 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 	if err != nil {
 		return nil, s.directory.RecreateDirectory(err)
 	}
-	return download, nil
+	return download.reserveSpace()
+}
+
+// reserveSpace returns d, or closes it after an error.
+func (d *Download) reserveSpace() (_ *Download, err error) {
+	d.space, err = d.store.reserveDownload(d.descriptor, d.descriptor.Bytes()-d.receivedBytes)
+	if err != nil {
+		d.Close()
+		return nil, err
+	}
+	d.file = d.space.Track(d.file)
+	return d, nil
 }
 
 func isFinalRange(days row.TimeRange) bool {
@@ -278,6 +291,7 @@ func (d *Download) FindNeededRollups() (timestamp int64, isNeeded bool) {
 // Close ends the download. It keeps an unfinished file for BeginDownload, and drops a finished one that was
 // not installed. It does I/O only if the download is unfinished.
 func (d *Download) Close() {
+	d.space.Release()
 	if d.finished != nil {
 		d.store.versions.UnpinFile(d.finished)
 		d.finished = nil

@@ -64,7 +64,9 @@ type maintenance struct {
 
 	mutex         sync.Mutex // Held during a job. It guards the fields below.
 	hasMergedLast bool       // The last job did no work on the rollups.
-	reclaimCursor int        // The number of failures of reclaimSpace.
+	// refusedRollupBytes is the space for lack of which the last rollup job failed. The next does not begin with less.
+	refusedRollupBytes int64
+	reclaimCursor      int // The number of failures of reclaimSpace.
 }
 
 // initialize sets everything except runner.Versions, because the opening of the versions already calls updateNeeds.
@@ -142,41 +144,4 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 	snapshot.Release()
 	m.store.versions.ReleaseTombstones()
 	return task != nil || inputs != nil, errors.Join(err, m.store.versions.RemoveObsolete())
-}
-
-// reclaimSpace follows a job that did not fit on the disk, and would otherwise be chosen again. It attempts one of the jobs that
-// lead to the removal of deleted or expired data, and reports whether that succeeded. After a failure it turns to the next.
-func (m *maintenance) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isDone bool) {
-	current := snapshot.state.Version
-	if current.LacksTombstones || m.store.versions.RemoveObsolete() != nil {
-		return false
-	}
-	var jobs []func() error
-	floors := current.ChoosePurgeFloors()
-	for rank, stored := range current.Segments {
-		if merge.NeedsCleanup(current, stored, floors) {
-			jobs = append(jobs, func() error {
-				return m.runner.Run(ctx, current, current.Segments[rank:rank+1], codec.Compact)
-			})
-		}
-	}
-	// Readings expire only once final rollups replace them.
-	for _, task := range []rollups.Task{m.planner.PlanAfterMerges(current, math.MinInt64), rollups.PlanCleanup(current)} {
-		if task != nil && current.CanWriteRollups() && (floors.Readings < current.Floors.Readings || rollups.PlanCleanup(current) != nil) {
-			jobs = append(jobs, func() error { return m.runRollupJob(ctx, snapshot, task) })
-		}
-	}
-	if len(jobs) == 0 {
-		return false
-	}
-	isDone = jobs[m.reclaimCursor%len(jobs)]() == nil
-	if !isDone {
-		m.reclaimCursor++
-	}
-	return isDone
-}
-
-// runRollupJob performs a task that was planned for the version of snapshot, a result of pinDurable.
-func (m *maintenance) runRollupJob(ctx context.Context, snapshot *Snapshot, task rollups.Task) error {
-	return m.planner.Run(ctx, &snapshot.NewReader().rollups, task)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
@@ -9,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -25,6 +27,7 @@ type OpenReport struct {
 func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenReport, error) {
 	s := &Store{shared: shared, definitionStep: &definitionStep{}}
 	s.directory = &manifest.Directory{FileSystem: fileSystem, Path: directory, Cache: shared.cache, Logger: shared.options.Logger}
+	s.directory.Disk = cmp.Or(shared.options.Disk, diskspace.NewAllocator(fileSystem, directory))
 	s.catalogState.lastStep = s.definitionStep
 	s.batches = dedup.NewIndex(&batchLayers{store: s}, shared.recent, shared.Memory())
 	s.maintenance.initialize(s)

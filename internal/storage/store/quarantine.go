@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 )
 
 // downloadMarginDivisor sets the free space that a download needs besides its own size, for the write-ahead log and manifests.
@@ -36,10 +37,7 @@ func (q *quarantine) removeReplacedFiles(incoming *Descriptor) error {
 	if err != nil || len(files) == 0 {
 		return err
 	}
-	spareBytes, err := q.versions.FileSystem.FreeBytes(q.versions.Path)
-	if err != nil {
-		return err
-	}
+	spareBytes := q.versions.Disk.Measure()[diskspace.Backlog]
 	removeCovered := func(covered *coverage, hasRoom func() bool) error {
 		for index, file := range files {
 			if hasRoom() {

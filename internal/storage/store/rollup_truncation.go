@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -50,7 +51,7 @@ func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
 	for s.HasRollupsAfter(applied.Index) {
 		snapshot := s.pinDurable()
 		stored := snapshot.state.Version.SelectFinalsAfter(applied.Index)[0]
-		err := s.maintenance.runRollupJob(ctx, snapshot, rollups.PlanTruncation(stored))
+		err := s.maintenance.runUrgentRollupJob(ctx, snapshot, rollups.PlanTruncation(stored), diskspace.Reclaim)
 		snapshot.Release()
 		if errors.Is(err, ErrCorruption) || errors.Is(err, ErrSplitsRollup) {
 			// No peer can repair the input. Queries of its days fail, but the shard accepts writes.

@@ -16,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/window"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
@@ -24,12 +25,13 @@ const DefaultMaxOpenFiles = 8192
 
 // SharedOptions configures all stores of a node. A zero field takes its default.
 type SharedOptions struct {
-	Memory       *memory.Budget   // The node's budget. Default: one of its own, with CacheBytes for caches.
-	Queue        *admission.Queue // Merges and rollups wait in it for a core. Default: they never wait.
-	CacheBytes   int64            // Used only without Memory. Default 64 MiB.
-	MaxOpenFiles int              // Default DefaultMaxOpenFiles.
-	Now          func() time.Time // Default time.Now.
-	Logger       *slog.Logger     // Default: none.
+	Memory       *memory.Budget       // The node's budget. Default: one of its own, with CacheBytes for caches.
+	Queue        *admission.Queue     // Merges and rollups wait in it for a core. Default: they never wait.
+	Disk         *diskspace.Allocator // The node's free space. Default: each store has its own, without headroom.
+	CacheBytes   int64                // Used only without Memory. Default 64 MiB.
+	MaxOpenFiles int                  // Default DefaultMaxOpenFiles.
+	Now          func() time.Time     // Default time.Now.
+	Logger       *slog.Logger         // Default: none.
 	// Format limits the file formats that the stores write. Default: the newest.
 	Format *topology.ClusterFormat
 	// Layout names the turbines whose series a deletion drops. Default: no directory.

@@ -87,6 +87,9 @@ func (osFS) FreeBytes(directory string) (int64, error) {
 	if err := unix.Statfs(directory, &status); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
+	if status.Blocks == 0 { // As on a tmpfs without a limit, and on some FUSE file systems.
+		return 0, &fs.PathError{Op: "statfs", Path: directory, Err: errors.ErrUnsupported}
+	}
 	return int64(status.Bavail * uint64(status.Bsize)), nil
 }
 

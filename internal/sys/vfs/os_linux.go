@@ -75,3 +75,15 @@ func StartReadahead(file File, offset, length int64) {
 		_ = unix.Fadvise(int(opened.Fd()), offset, length, unix.FADV_WILLNEED) // It is only a hint.
 	}
 }
+
+// Allocate extends file to sizeBytes, and takes that space from its volume.
+func Allocate(file File, sizeBytes int64) error {
+	opened, isOS := file.(osFile)
+	if !isOS {
+		return file.Truncate(sizeBytes)
+	}
+	if err := unix.Fallocate(int(opened.Fd()), 0, 0, sizeBytes); err != nil {
+		return &fs.PathError{Op: "fallocate", Path: opened.Name(), Err: err}
+	}
+	return nil
+}

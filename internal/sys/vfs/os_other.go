@@ -14,3 +14,12 @@ func bypassPageCache(File) bool { return false }
 
 // StartReadahead does nothing, because the hint is not portable.
 func StartReadahead(File, int64, int64) {}
+
+// Allocate extends file to sizeBytes, and takes that space from its volume.
+func Allocate(file File, sizeBytes int64) error {
+	oldBytes, err := file.Size()
+	if err == nil && oldBytes < sizeBytes {
+		_, err = file.WriteAt(make([]byte, sizeBytes-oldBytes), oldBytes)
+	}
+	return err
+}

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -28,6 +29,7 @@ const (
 // Directory is the directory of one store. It names and opens the files.
 type Directory struct {
 	FileSystem vfs.FS
+	Disk       *diskspace.Allocator // Every file other than a manifest or a flush's segment reserves its space here.
 	Path       string
 	Cache      *segment.Cache
 	Logger     *slog.Logger

@@ -22,6 +22,8 @@ const (
 	minSegmentWeight = 16 << 10
 	// minExpiredQuantiles is the share of a segment, in eighths, that must have expired to justify a rewrite.
 	minExpiredQuantiles = 2
+	// minReclaimedQuantiles replaces it on a nearly full disk.
+	minReclaimedQuantiles = 1
 	// Below minStaggeredFanIn, the output of half as many inputs would not leave their tier.
 	minStaggeredFanIn = 16
 	// minIdleGrowth is the least weight of an idle merge's inputs, over that of its largest.
@@ -190,25 +192,29 @@ func (p *Policy) limitInputs(run []*manifest.Segment) []*manifest.Segment {
 func planCleanup(current *manifest.Version) []*manifest.Segment {
 	floors := current.ChoosePurgeFloors()
 	for rank, stored := range current.Segments {
-		if NeedsCleanup(current, stored, floors) {
+		if needsCleanup(current, stored, floors, minExpiredQuantiles) {
 			return current.Segments[rank : rank+1]
 		}
 	}
 	return nil
 }
 
-// NeedsCleanup reports whether a rewrite can remove deleted data from a segment, or data below floors.
-func NeedsCleanup(current *manifest.Version, stored *manifest.Segment, floors segment.Floors) bool {
-	return !hasCleanupFailed(current, stored) && (hasExpiredData(stored, floors) || len(current.FindPendingTombstones(stored)) > 0)
+// NeedsReclaim reports whether a rewrite can remove deleted data from a segment, or enough data below floors for a nearly full disk.
+func NeedsReclaim(current *manifest.Version, stored *manifest.Segment, floors segment.Floors) bool {
+	return needsCleanup(current, stored, floors, minReclaimedQuantiles)
 }
 
-func hasExpiredData(stored *manifest.Segment, floors segment.Floors) bool {
+func needsCleanup(current *manifest.Version, stored *manifest.Segment, floors segment.Floors, minQuantiles int) bool {
+	return !hasCleanupFailed(current, stored) && (hasExpiredData(stored, floors, minQuantiles) || len(current.FindPendingTombstones(stored)) > 0)
+}
+
+func hasExpiredData(stored *manifest.Segment, floors segment.Floors, minQuantiles int) bool {
 	// PurgedFloors.Readings does not count: below it, earlier releases left archives and sparse readings.
 	if max(stored.FinalFloor(), stored.PurgedFloors.Rollups) >= floors.Readings {
 		return false
 	}
 	expiredCount, _ := slices.BinarySearch(stored.Quantiles, floors.Readings)
-	return expiredCount >= minExpiredQuantiles || stored.ReadingCount > 0 && stored.Times.Max < floors.Readings
+	return expiredCount >= minQuantiles || stored.ReadingCount > 0 && stored.Times.Max < floors.Readings
 }
 
 func findCleanupScope(current *manifest.Version, stored *manifest.Segment) manifest.CleanupScope {

@@ -3,11 +3,9 @@ package merge
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
@@ -17,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -47,8 +46,17 @@ type WorkspacePool interface {
 // other repair. The rewrite verifies every page that it reads, so it succeeds only if the damage lies in that data. Otherwise
 // the result is nil too, and the policy does not choose the segment again until more of its data is deleted or expires.
 func (r *Runner) Run(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, effort codec.Effort) error {
+	return r.runWithPriority(ctx, current, inputs, effort, diskspace.Optional)
+}
+
+// Reclaim is Run for a segment with NeedsReclaim. It may use the disk reserve.
+func (r *Runner) Reclaim(ctx context.Context, current *manifest.Version, input *manifest.Segment) error {
+	return r.runWithPriority(ctx, current, []*manifest.Segment{input}, codec.Compact, diskspace.Reclaim)
+}
+
+func (r *Runner) runWithPriority(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, effort codec.Effort, priority diskspace.Priority) error {
 	wasDamaged := len(inputs) == 1 && inputs[0].Damaged()
-	err := r.mergeSegments(ctx, current, inputs, effort)
+	err := r.mergeSegments(ctx, current, inputs, effort, priority)
 	if !wasDamaged || !errors.Is(err, segment.ErrCorruption) {
 		return err
 	}
@@ -58,10 +66,17 @@ func (r *Runner) Run(ctx context.Context, current *manifest.Version, inputs []*m
 	return nil
 }
 
-func (r *Runner) mergeSegments(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, effort codec.Effort) error {
+func (r *Runner) mergeSegments(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, effort codec.Effort, priority diskspace.Priority) error {
 	job := &job{runner: r, effort: effort, version: current, inputs: inputs, floors: current.ChoosePurgeFloors()}
 	if needed, err := job.checkNeeded(); !needed || err != nil {
 		return err
+	}
+	space := r.Versions.Disk.NewReservation(priority)
+	defer space.Release()
+	if priority != diskspace.Reclaim { // That output may be far smaller than its input, so it reserves as it grows.
+		if err := space.Require(sumSizes(inputs)); err != nil {
+			return err
+		}
 	}
 	header := segment.Header{First: math.MaxUint64, Floors: segment.NoFloors, PurgedFloors: job.floors}
 	flushSeconds := int64(math.MinInt64)
@@ -98,7 +113,7 @@ func (r *Runner) mergeSegments(ctx context.Context, current *manifest.Version, i
 		tombstone.HasRanges = true
 	}
 	stored, err := r.Versions.CreateSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
-		result, err := job.write(ctx, file, header, tombstones)
+		result, err := job.write(ctx, space.Track(file), header, tombstones)
 		r.WrittenBytes.Add(result.Size)
 		return result, err
 	})
@@ -130,20 +145,12 @@ type job struct {
 	effort  codec.Effort
 }
 
-// checkNeeded avoids a rewrite for tombstones that name no source of the input, and a merge that cannot fit.
+// checkNeeded avoids a rewrite for tombstones that name no source of the input.
 func (j *job) checkNeeded() (bool, error) {
 	input := j.inputs[0]
 	pending := j.version.FindPendingTombstones(input)
-	if len(j.inputs) == 1 && hasExpiredData(input, j.floors) {
+	if len(j.inputs) > 1 || len(pending) == 0 || hasExpiredData(input, j.floors, minReclaimedQuantiles) {
 		return true, nil
-	}
-	if len(j.inputs) > 1 || len(pending) == 0 {
-		totalBytes := sumSizes(j.inputs)
-		freeBytes, err := j.runner.Versions.FileSystem.FreeBytes(j.runner.Versions.Path)
-		if err == nil && freeBytes < totalBytes {
-			err = fmt.Errorf("%w: %d bytes are free, and the inputs have %d", syscall.ENOSPC, freeBytes, totalBytes)
-		}
-		return true, err
 	}
 	isAffected, err := input.HasDeletedSource(pending)
 	if !isAffected && err == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -29,10 +30,18 @@ type job struct {
 	catalog  *catalog.Catalog
 	reader   *Reader
 	buffers  memory.Reservation
+	space    Space
 	outputs  [segment.LevelFinal + 1]*outputFile
 
 	directions map[segment.SeriesID]bool
 	collector  recordCollector
+}
+
+// Space is the disk space for the files of a task.
+type Space struct {
+	*diskspace.Reservation
+	// InitialBytes are reserved before the first file. The size of rollups is not known in advance, so the rest is reserved as they grow.
+	InitialBytes int64
 }
 
 // outputFile is a rollup file that is being written.
@@ -45,8 +54,8 @@ type outputFile struct {
 
 // Run performs a task, and then drops the files that it did not commit. reader must have the version for which the task
 // was planned, and no memtables. Calls must not overlap.
-func (p *Planner) Run(ctx context.Context, reader *Reader, work Task) (err error) {
-	job := &job{ctx: ctx, planner: p, versions: reader.versions, version: reader.version, catalog: reader.layers.State().Catalog, reader: reader}
+func (p *Planner) Run(ctx context.Context, reader *Reader, work Task, space Space) (err error) {
+	job := &job{ctx: ctx, planner: p, versions: reader.versions, version: reader.version, catalog: reader.layers.State().Catalog, reader: reader, space: space}
 	job.buffers = p.Memory.NewReservation(memory.Maintenance)
 	defer job.buffers.Release()
 	job.directions, err = Directions(job.version.Rollups.Directions).selectSeries(job.catalog)
@@ -71,6 +80,10 @@ func (p *Planner) Run(ctx context.Context, reader *Reader, work Task) (err error
 
 // beginOutput starts the file of a level. days matters for a final file only.
 func (j *job) beginOutput(level segment.Level, days row.TimeRange, tileBytes int) error {
+	if err := j.space.Require(j.space.InitialBytes); err != nil {
+		return err
+	}
+	j.space.InitialBytes = 0
 	number, err := j.versions.AllocateRollupNumber()
 	if err != nil {
 		return err
@@ -80,7 +93,7 @@ func (j *job) beginOutput(level segment.Level, days row.TimeRange, tileBytes int
 		return err
 	}
 	output := &outputFile{number: number, file: file}
-	output.writer.Reset(file, segment.RollupHeader{Level: level, Index: j.version.Durable.Index, Days: days}, tileBytes)
+	output.writer.Reset(j.space.Track(file), segment.RollupHeader{Level: level, Index: j.version.Durable.Index, Days: days}, tileBytes)
 	j.outputs[level] = output
 	return nil
 }
@@ -199,6 +212,7 @@ func (c *recordCollector) visitRecords(_ row.FieldIndex, records []rollup.Record
 }
 
 // choosePiece returns the leading whole days of times that hold about one job's share of the stored bytes.
+// On a nearly full disk that share is the least possible, so that the piece's readings are freed before the next is written.
 func (j *job) choosePiece(times row.TimeRange) row.TimeRange {
 	type sample struct{ timestamp, sizeBytes int64 }
 	var samples []sample
@@ -213,6 +227,9 @@ func (j *job) choosePiece(times row.TimeRange) row.TimeRange {
 	samples = slices.DeleteFunc(samples, func(candidate sample) bool { return !times.Contains(candidate.timestamp) })
 	slices.SortFunc(samples, func(left, right sample) int { return cmp.Compare(left.timestamp, right.timestamp) })
 	remainingBytes := j.planner.computeRollupJobBytes()
+	if j.versions.Disk.HasDeficit(diskspace.Optional) {
+		remainingBytes = 0
+	}
 	for _, next := range samples {
 		remainingBytes -= next.sizeBytes
 		if remainingBytes <= 0 {

@@ -140,12 +140,8 @@ func (p *Planner) PlanAfterMerges(current *manifest.Version, nowSeconds int64) T
 		return p.PlanUpdate(inputs)
 	}
 	rollups := current.Rollups
-	if floor := current.FindFinalizableFloor(); floor > current.FinalFloor {
-		days := row.TimeRange{Min: current.FinalFloor, Max: floor - 1}
-		if replacedFloor := findReplacedFloor(current); days.Min < replacedFloor {
-			days.Max = min(days.Max, replacedFloor-1)
-		}
-		return func(j *job) error { return j.writeFinalRollups(j.choosePiece(days)) }
+	if task := planFinalization(current); task != nil {
+		return task
 	}
 	if len(rollups.Invalid) > 0 {
 		return PlanRebuild(rollups.Invalid[0])
@@ -157,6 +153,44 @@ func (p *Planner) PlanAfterMerges(current *manifest.Version, nowSeconds int64) T
 		return func(j *job) error { return j.rebuildRollups(rollups.Undeclared[0], false) }
 	}
 	return PlanCleanup(current)
+}
+
+// planFinalization returns the task that extends the final rollups toward the readings floor, or nil.
+func planFinalization(current *manifest.Version) Task {
+	floor := current.FindFinalizableFloor()
+	if floor <= current.FinalFloor {
+		return nil
+	}
+	days := row.TimeRange{Min: current.FinalFloor, Max: floor - 1}
+	if replacedFloor := findReplacedFloor(current); days.Min < replacedFloor {
+		days.Max = min(days.Max, replacedFloor-1)
+	}
+	return func(j *job) error { return j.writeFinalRollups(j.choosePiece(days)) }
+}
+
+// PlanExpiry returns the next task that the removal of expired readings waits for, or nil. It writes no derived rollups:
+// in place of an update, it invalidates the days of the pending segments, which are rebuilt once the disk has room.
+func PlanExpiry(current *manifest.Version) Task {
+	pending := current.ListPendingSegments()
+	if task := planFinalization(current); task != nil || len(pending) == 0 || current.FindFinalizableFloor() >= current.Floors.Readings {
+		return task
+	}
+	var stale segment.TimeSet
+	for _, stored := range pending {
+		stale = stale.Add(stored.Times).Add(stored.ArchiveTimes)
+	}
+	for _, tombstone := range current.Tombstones {
+		if current.Rollups.IsCutBy(tombstone) {
+			stale = stale.Add(tombstone.Times)
+		}
+	}
+	stale = stale.Clip(segment.From(current.FinalFloor))
+	return func(j *job) error {
+		return j.versions.CommitRollups(func(next *manifest.RollupSet, _ *manifest.Version) {
+			next.Invalid = next.Invalid.AddWidened(stale, segment.Day)
+			next.Index = pending[len(pending)-1].Last.Index
+		})
+	}
 }
 
 // PlanCleanup returns the task that removes expired or deleted records, or nil.

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
+)
+
+// reclaimSpace follows a job that did not fit on the disk, and would otherwise be chosen again. It attempts one of the jobs that
+// lead to the removal of deleted or expired data, and reports whether that succeeded. After a failure it turns to the next.
+// Only these jobs may use the disk reserve.
+func (m *maintenance) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isDone bool) {
+	current := snapshot.state.Version
+	if current.LacksTombstones || m.store.versions.RemoveObsolete() != nil {
+		return false
+	}
+	var jobs []func() error
+	floors := current.ChoosePurgeFloors()
+	for _, stored := range current.Segments {
+		if merge.NeedsReclaim(current, stored, floors) {
+			jobs = append(jobs, func() error { return m.runner.Reclaim(ctx, current, stored) })
+		}
+	}
+	addRollupJob := func(task rollups.Task, priority diskspace.Priority) {
+		if task != nil && current.CanWriteRollups() {
+			jobs = append(jobs, func() error { return m.runUrgentRollupJob(ctx, snapshot, task, priority) })
+		}
+	}
+	addRollupJob(rollups.PlanCleanup(current), diskspace.Reclaim)
+	// Final rollups may be larger than the readings that they replace, so they leave room for a rewrite.
+	addRollupJob(rollups.PlanExpiry(current), diskspace.Backlog)
+	if len(jobs) == 0 {
+		return false
+	}
+	isDone = jobs[m.reclaimCursor%len(jobs)]() == nil
+	if !isDone {
+		m.reclaimCursor++
+	}
+	return isDone
+}
+
+// runRollupJob performs a task that was planned for the version of snapshot, a result of pinDurable.
+func (m *maintenance) runRollupJob(ctx context.Context, snapshot *Snapshot, task rollups.Task) error {
+	space := rollups.Space{Reservation: m.store.directory.Disk.NewReservation(diskspace.Optional), InitialBytes: m.refusedRollupBytes}
+	defer space.Release()
+	err := m.planner.Run(ctx, &snapshot.NewReader().rollups, task, space)
+	m.refusedRollupBytes = 0
+	if errors.Is(err, syscall.ENOSPC) {
+		m.refusedRollupBytes = space.NeededBytes()
+	}
+	return err
+}
+
+// runUrgentRollupJob is runRollupJob for a task that may use the disk reserve.
+func (m *maintenance) runUrgentRollupJob(ctx context.Context, snapshot *Snapshot, task rollups.Task, priority diskspace.Priority) error {
+	space := rollups.Space{Reservation: m.store.directory.Disk.NewReservation(priority)}
+	defer space.Release()
+	return m.planner.Run(ctx, &snapshot.NewReader().rollups, task, space)
+}
+
+// reserveDownload reserves the remainingBytes of a peer's file. A segment that replaces others may use the space for
+// rewrites as far as it frees that again. So a replica that has missed a deletion can still receive its result.
+func (s *Store) reserveDownload(descriptor Descriptor, remainingBytes int64) (*diskspace.Reservation, error) {
+	growthBytes := remainingBytes
+	s.mutex.Lock()
+	for _, stored := range s.versions.Current().Segments {
+		if !descriptor.IsRollup() && descriptor.First <= stored.First && stored.Last.Index <= descriptor.Last.Index {
+			growthBytes -= stored.Size
+		}
+	}
+	s.mutex.Unlock()
+	disk := s.directory.Disk
+	if growthBytes < remainingBytes && growthBytes <= max(disk.Measure()[diskspace.Backlog], 0) {
+		return disk.Reserve(diskspace.Reclaim, remainingBytes)
+	}
+	return disk.Reserve(diskspace.Backlog, remainingBytes)
+}
