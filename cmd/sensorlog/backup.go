@@ -19,10 +19,10 @@ import (
 	"golang.org/x/term"
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
-	"github.com/juniper-grid/sensorlog/internal/backup/s3"
 	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/sys/s3"
 )
 
 type backupCommand struct {

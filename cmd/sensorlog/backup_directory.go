@@ -11,8 +11,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
-	"github.com/juniper-grid/sensorlog/internal/backup/s3"
 	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/sys/s3"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 

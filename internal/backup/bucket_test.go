@@ -17,8 +17,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/backup/s3"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/sys/s3"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 

@@ -8,9 +8,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/backup/s3"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/s3"
 )
 
 const (

@@ -21,7 +21,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/juniper-grid/sensorlog/internal/backup/s3"
+	"github.com/juniper-grid/sensorlog/internal/sys/s3"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )

@@ -18,6 +18,8 @@ const cachePartitionCount = 16
 type Cache struct {
 	values      *cache.Cache[cacheKey, []byte]
 	directories *cache.Cache[uint64, []SourceEntry] // By file ID.
+	stubTables  *cache.Cache[uint64, *stubTable]    // By file ID.
+	objects     objectCache
 	lastFileID  atomic.Uint64
 
 	maxOpenFiles int
@@ -40,6 +42,8 @@ func makePageKey(file *File, page int64) cacheKey { return cacheKey{file.id, pag
 func NewCache(budget *memory.Budget, maxOpenFiles int) *Cache {
 	return &Cache{
 		values: cache.New[cacheKey, []byte](budget, cachePartitionCount), directories: cache.New[uint64, []SourceEntry](budget, cachePartitionCount),
+		stubTables:   cache.New[uint64, *stubTable](budget, cachePartitionCount),
+		objects:      objectCache{budget: budget, chunks: cache.New[chunkKey, []byte](budget, 1), requests: map[chunkKey]*chunkRequest{}},
 		maxOpenFiles: max(1, maxOpenFiles),
 	}
 }

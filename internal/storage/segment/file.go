@@ -22,6 +22,7 @@ const (
 	formatVersion        = 1
 	sharingFormatVersion = 2 // Some block refers to the timestamps of another.
 	rollupsFormatVersion = 3 // The info has the fields of Header.HasRollupState.
+	tieringFormatVersion = 5 // The info has the fields of Info.HasTieringState.
 	trailerMagic         = "SLOGSEGM"
 	trailerBytes         = 8 + len(trailerMagic)
 )
@@ -38,6 +39,8 @@ type File struct {
 	damaged           atomic.Bool
 	disablesReadahead bool // That of the kernel.
 	skipsChecksums    bool // See readUnverifiedFooter.
+	isObject          bool // See OpenObject.
+	objectFault       atomic.Pointer[objectFault]
 
 	mutex       sync.RWMutex // Held for reading while handle is in use.
 	handle      vfs.File
@@ -58,6 +61,9 @@ func (f *File) Damaged() bool { return f.damaged.Load() }
 
 // ReportCorruption marks the file as damaged, and returns cause as an ErrCorruption that names the file.
 func (f *File) ReportCorruption(cause error) error {
+	if f.isObject {
+		return wrapObjectError(f.path, fmt.Errorf("%w: %w", ErrCorruption, cause))
+	}
 	f.damaged.Store(true)
 	if errors.Is(cause, ErrCorruption) {
 		return fmt.Errorf("file %s: %w", f.path, cause)
@@ -136,6 +142,8 @@ func (f *File) readPages(dst []byte, firstPage, endPage int64) ([]byte, error) {
 	switch {
 	case err == nil:
 		return dst, nil
+	case f.isObject:
+		return dst[:start], wrapObjectError(f.path, err)
 	case errors.Is(err, ErrCorruption), errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
 		return dst[:start], f.ReportCorruption(err)
 	default:
@@ -185,7 +193,7 @@ func (f *File) ReadInfo() (Info, error) {
 
 // readTrailer returns the encoded info that precedes the trailer, and the format version.
 func (f *File) readTrailer(magic string, maxVersion uint32) (info []byte, version uint32, err error) {
-	var buffer readBuffer
+	buffer := readBuffer{isPhysical: true}
 	trailerOffset := computePayloadSize(f.Size) - int64(trailerBytes)
 	trailer, err := buffer.read(f, Extent{Offset: trailerOffset, Length: int64(trailerBytes)})
 	if err != nil {
@@ -210,7 +218,7 @@ func appendTrailer(dst []byte, infoStart int, version uint32, magic string) []by
 }
 
 func (f *File) readFooter() (_ Info, version uint32, err error) {
-	encoded, version, err := f.readTrailer(trailerMagic, rollupsFormatVersion)
+	encoded, version, err := f.readTrailer(trailerMagic, tieringFormatVersion)
 	if err != nil {
 		return Info{}, 0, err
 	}
@@ -228,6 +236,8 @@ func (f *File) readFooter() (_ Info, version uint32, err error) {
 
 // readBuffer holds the payload of the pages of one file that were read last, so that nearby reads need no I/O.
 type readBuffer struct {
+	access          *ObjectAccess // Nil if the buffer reads no object.
+	isPhysical      bool          // Extents refer to the payload of a stub itself, not to that of its object.
 	useCache        bool
 	readaheadBytes  int64 // The least size of a read from the file.
 	adaptsReadahead bool
@@ -239,15 +249,25 @@ type readBuffer struct {
 
 // read returns the bytes of extent. They are valid until the next call.
 func (b *readBuffer) read(file *File, extent Extent) ([]byte, error) {
-	if extent.Offset < 0 || extent.Length < 0 || extent.end() > computePayloadSize(file.Size) {
+	sizeBytes, isThroughStub := file.Size, file.IsStub() && !b.isPhysical
+	if isThroughStub {
+		sizeBytes = file.DataBytes()
+	}
+	if extent.Offset < 0 || extent.Length < 0 || extent.end() > computePayloadSize(sizeBytes) {
 		return nil, file.ReportCorruption(fmt.Errorf("extent of %d bytes at offset %d is outside the file of %d bytes",
-			extent.Length, extent.Offset, file.Size))
+			extent.Length, extent.Offset, sizeBytes))
 	}
 	if extent.Length == 0 {
 		return nil, nil
 	}
 	if !b.contains(extent) {
-		if err := b.load(file, extent); err != nil {
+		var err error
+		if isThroughStub {
+			err = b.loadThroughStub(file, extent)
+		} else {
+			err = b.load(file, extent)
+		}
+		if err != nil {
 			b.payload = b.payload[:0]
 			return nil, err
 		}
@@ -282,6 +302,9 @@ func (b *readBuffer) load(file *File, extent Extent) (err error) {
 		b.adaptReadahead(file, extent)
 	}
 	end := min(extent.Offset+max(extent.Length, b.readaheadBytes), computePayloadSize(file.Size))
+	if end < extent.end() {
+		return file.ReportCorruption(fmt.Errorf("a copy that ends at offset %d is outside the stub of %d bytes", extent.end(), file.Size))
+	}
 	page := extent.Offset / pagePayloadBytes
 	endPage := (end + pagePayloadBytes - 1) / pagePayloadBytes
 	b.offset = page * pagePayloadBytes

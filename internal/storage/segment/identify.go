@@ -7,7 +7,7 @@ import "github.com/juniper-grid/sensorlog/internal/sys/vfs"
 
 // IdentifySegment returns the verified header of a segment that no manifest describes.
 func IdentifySegment(cache *Cache, fileSystem vfs.FS, path string, size int64) (Header, error) {
-	parser, err := readUnverifiedFooter(NewFile(cache, fileSystem, path, size, Info{}), trailerMagic, rollupsFormatVersion)
+	parser, err := readUnverifiedFooter(NewFile(cache, fileSystem, path, size, Info{}), trailerMagic, tieringFormatVersion)
 	if err != nil {
 		return Header{}, err
 	}

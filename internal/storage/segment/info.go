@@ -60,6 +60,8 @@ type Header struct {
 	PurgedIndex topology.LogIndex
 	// Directions is the declaration of directions in force at Last, or empty.
 	Directions string
+	// Listings are those among the entries of the log range, in log order.
+	Listings []*Listing
 
 	finalFloor uint64 // FinalFloor minus math.MinInt64.
 }
@@ -88,10 +90,15 @@ type Info struct {
 	BatchTimes []row.TimeRange
 	// HasBatchIDs reports whether any batch record has an ID besides its content hash.
 	HasBatchIDs bool
+	// Listing is nil unless the file is a stub. The other fields then describe the object.
+	Listing *Listing
 
 	Definitions, Tombstones Extent
 	sourceTable, batchTable Extent
 }
+
+// HasTieringState reports whether the info has a field that needs format version 5.
+func (info *Info) HasTieringState() bool { return len(info.Listings) > 0 || info.IsStub() }
 
 func (info *Info) listExtents() [4]*Extent {
 	return [...]*Extent{&info.Definitions, &info.Tombstones, &info.sourceTable, &info.batchTable}
@@ -115,9 +122,18 @@ func (info *Info) Append(dst []byte) []byte {
 	for _, times := range info.BatchTimes {
 		dst, base = appendTicks(dst, times, base), toTick(times.Max)
 	}
-	dst = binary.AppendUvarint(dst, toFlag(info.HasBatchIDs)|toFlag(info.HasRollupState())<<1)
+	dst = binary.AppendUvarint(dst, toFlag(info.HasBatchIDs)|toFlag(info.HasRollupState())<<1|toFlag(len(info.Listings) > 0)<<2|toFlag(info.IsStub())<<3)
 	if info.HasRollupState() {
 		dst = AppendBytes(binary.AppendVarint(dst, info.FinalFloor()), []byte(info.Directions))
+	}
+	if len(info.Listings) > 0 {
+		dst = binary.AppendUvarint(dst, uint64(len(info.Listings)))
+		for _, listing := range info.Listings {
+			dst = listing.Append(dst)
+		}
+	}
+	if info.IsStub() {
+		dst = info.Listing.Append(dst)
 	}
 	for _, extent := range info.listExtents() {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(extent.Offset)), uint64(extent.Length))
@@ -149,11 +165,19 @@ func (p *Parser) Info() Info {
 		times := p.ticks(base)
 		info.BatchTimes, base = append(info.BatchTimes, times), toTick(times.Max)
 	}
-	flags := p.Bounded(3)
+	flags := p.Bounded(15)
 	info.HasBatchIDs = flags&1 != 0
 	if flags&2 != 0 {
 		info.RaiseFinalFloor(p.Varint())
 		info.Directions = string(p.Bytes())
+	}
+	if flags&4 != 0 {
+		for count := p.Count(); count > 0 && !p.failed; count-- {
+			info.Listings = append(info.Listings, p.Listing())
+		}
+	}
+	if flags&8 != 0 {
+		info.Listing = p.Listing()
 	}
 	for _, extent := range info.listExtents() {
 		*extent = Extent{Offset: p.Bounded(maxFileBytes), Length: p.Bounded(maxFileBytes)}

@@ -21,6 +21,9 @@ const (
 
 // Decoder holds the scratch memory of decoding. Readers on one goroutine may share it.
 type Decoder struct {
+	// Objects applies to all Readers that use the Decoder.
+	Objects ObjectAccess
+
 	presence  decodedPresence
 	values    codec.Decoder
 	columnSet ColumnSet
@@ -46,6 +49,7 @@ type Reader struct {
 
 	tables, chunks, indexes, data readBuffer
 	shared                        readBuffer // Of timestamps that belong to an earlier block.
+	lastReadings                  readBuffer // Of a stub.
 
 	// The shared timestamps that were decoded last, with SequentialAccess.
 	sharedExtent     Extent
@@ -67,6 +71,10 @@ func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
 		*index = readBuffer{useCache: random, payload: index.payload[:0]}
 	}
 	r.data = (readBuffer{payload: r.data.payload[:0]})
+	r.lastReadings.payload = r.lastReadings.payload[:0]
+	if decoder != nil {
+		r.data.access, r.shared.access = &decoder.Objects, &decoder.Objects
+	}
 	if !random {
 		r.data.readaheadBytes = scanReadaheadBytes
 	}

@@ -65,6 +65,9 @@ func (w *Writer) Reset(file vfs.File, header Header, effort codec.Effort) {
 	if header.HasRollupState() {
 		w.version = rollupsFormatVersion
 	}
+	if w.info.HasTieringState() {
+		w.version = tieringFormatVersion
+	}
 	for i := range w.recentTimestamps {
 		w.recentTimestamps[i].timestamps = w.recentTimestamps[i].timestamps[:0]
 	}

@@ -1,0 +1,84 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// An object is a segment file in the object store. The body of its stub is stored beside it.
+const (
+	ObjectSuffix   = ".segment"
+	StubBodySuffix = ".stub"
+)
+
+// Content identifies the bytes of an object.
+type Content struct {
+	Size int64
+	Hash [16]byte // XXH3-128.
+}
+
+// Listing is a log entry that adds an object to its shard's list. It replaces the earlier listings whose log ranges
+// it covers, alone or together with other later ones. It is immutable.
+type Listing struct {
+	Index topology.LogIndex // Of the entry. It is 0 until the entry is applied.
+	// First and Last are the log range of the object.
+	First, Last topology.LogIndex
+	// CleanedIndex is the log index up to which no tombstone hides anything in the object.
+	CleanedIndex topology.LogIndex
+	// FlushSeconds is the Unix time at which the object's newest entries were flushed.
+	FlushSeconds int64
+	// URL is that of the object and of the stub's body, without their suffixes. It is never reused.
+	URL              string
+	Object, StubBody Content
+
+	// tailOffset is the offset in the object's payload from which the stub holds everything.
+	tailOffset int64
+	// tableOffset is the offset of the table in the stub's body, which ends with it.
+	tableOffset int64
+}
+
+// ObjectURL returns the URL of the segment file.
+func (l *Listing) ObjectURL() string { return l.URL + ObjectSuffix }
+
+// StubBodyURL returns the URL of the stub's body.
+func (l *Listing) StubBodyURL() string { return l.URL + StubBodySuffix }
+
+// Range returns the log range, in the form that a TimeSet takes.
+func (l *Listing) Range() row.TimeRange { return MakeIndexRange(l.First, l.Last) }
+
+// MakeIndexRange returns the log indexes [first, last] in the form that a TimeSet takes.
+func MakeIndexRange(first, last topology.LogIndex) row.TimeRange {
+	return row.TimeRange{Min: int64(first), Max: int64(last)}
+}
+
+// Append appends the encoding of l.
+func (l *Listing) Append(dst []byte) []byte {
+	for _, index := range [...]topology.LogIndex{l.Index, l.First, l.Last, l.CleanedIndex} {
+		dst = binary.AppendUvarint(dst, uint64(index))
+	}
+	dst = AppendBytes(binary.AppendVarint(dst, l.FlushSeconds), []byte(l.URL))
+	for _, content := range [...]Content{l.Object, l.StubBody} {
+		dst = append(binary.AppendUvarint(dst, uint64(content.Size)), content.Hash[:]...)
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(l.tailOffset)), uint64(l.tableOffset))
+}
+
+// Listing reads what Listing.Append wrote.
+func (p *Parser) Listing() *Listing {
+	listing := &Listing{
+		Index: p.LogIndex(), First: p.LogIndex(), Last: topology.LogIndex(p.Bounded(math.MaxInt64)), CleanedIndex: p.LogIndex(),
+		FlushSeconds: p.Varint(), URL: string(p.Bytes()),
+	}
+	for _, content := range [...]*Content{&listing.Object, &listing.StubBody} {
+		content.Size = p.Bounded(maxFileBytes)
+		copy(content.Hash[:], p.Fixed(len(content.Hash)))
+	}
+	listing.tailOffset, listing.tableOffset = p.Bounded(computePayloadSize(listing.Object.Size)), p.Bounded(listing.StubBody.Size)
+	if listing.First == 0 || listing.First > listing.Last {
+		p.fail()
+	}
+	return listing
+}
