@@ -223,7 +223,7 @@ func (c *sourceCache) acquireLayout(names *dictionary, indexes []row.FieldIndex)
 	if shared == nil {
 		names.references++
 		shared = &layout{
-			dictionary: names, nameList: names.nameList, indexes: slices.Clone(indexes), sortedSlots: sortSlots(indexes), id: c.layoutCount, hash: hash,
+			dictionary: names, nameList: names.nameList, indexes: slices.Clone(indexes), fieldSetHash: names.hashFields(indexes), id: c.layoutCount, hash: hash,
 		}
 		c.layoutsByHash[hash] = shared
 		c.registerLayout(shared)

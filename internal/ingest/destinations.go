@@ -25,7 +25,9 @@ type destinationState struct {
 	sizeBytes               int
 	command                 []byte
 	unjoinedCommand         []byte // Set while the part has a joined command.
-	omittedRows             row.Fingerprints
+	// schemaChecksum covers the rows that the line parser has numbered.
+	schemaChecksum row.SchemaChecksum
+	omittedRows    row.Fingerprints
 	// omittedLines describes the last elements of omittedRows. They are reported unless another attempt has stored them.
 	omittedLines []omittedLine
 	// lookup is the one that has numbered rows of the part, or nil.

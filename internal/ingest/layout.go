@@ -16,23 +16,22 @@ type layout struct {
 	indexes []row.FieldIndex // One per slot of dictionary.
 	// nameList is that of dictionary. With this copy, a line waits for one cache miss less.
 	nameList
-	dictionary  *dictionary
-	sortedSlots []uint32 // Ascending by field index.
-	id          uint32
-	hash        xxh3.Uint128
-	references  int // Guarded by sourceCache.mutex.
+	dictionary   *dictionary
+	fieldSetHash row.FieldSetHash
+	id           uint32
+	hash         xxh3.Uint128
+	references   int // Guarded by sourceCache.mutex.
 }
 
-func (l *layout) sizeBytes() int64 { return int64(208 + 8*len(l.indexes)) }
+func (l *layout) sizeBytes() int64 { return int64(208 + 4*len(l.indexes)) }
 
 // dictionary lists field names in the order in which lines are expected to have
 // them. Sources of one turbine model share it, even if their field indexes differ,
 // so it stays in the CPU cache. Its names are immutable.
 type dictionary struct {
 	nameList
-	table      []uint32 // Open addressing by the hash of a name: its slot plus 1, or 0.
-	hash       xxh3.Uint128
-	nameHashes []uint64 // By slot: the row.HashName of the unescaped name.
+	table []uint32 // Open addressing by the hash of a name: its slot plus 1, or 0.
+	hash  xxh3.Uint128
 
 	// sourceCache.mutex guards these fields.
 	references int
@@ -43,8 +42,9 @@ type dictionary struct {
 
 // nameList holds the names of a dictionary.
 type nameList struct {
-	slots []nameSlot
-	text  []byte // Every name as a line has it: escaped, with its equals sign. Padded.
+	slots      []nameSlot
+	nameHashes []uint64 // By slot: the row.HashName of the unescaped name.
+	text       []byte   // Every name as a line has it: escaped, with its equals sign. Padded.
 }
 
 // nameSlot is one name of a dictionary: its range in dictionary.text.
@@ -71,9 +71,8 @@ func hashName(text paddedText, start, end int) (hash uint64) {
 // newDictionary indexes the names that end at the offsets ends of text.
 func newDictionary(text []byte, ends []uint32) *dictionary {
 	created := &dictionary{
-		nameList:   nameList{slots: make([]nameSlot, len(ends)), text: append(make([]byte, 0, len(text)+paddingBytes), text...)},
-		nameHashes: make([]uint64, len(ends)),
-		table:      make([]uint32, 2<<bits.Len(uint(len(ends)))),
+		nameList: nameList{slots: make([]nameSlot, len(ends)), nameHashes: make([]uint64, len(ends)), text: append(make([]byte, 0, len(text)+paddingBytes), text...)},
+		table:    make([]uint32, 2<<bits.Len(uint(len(ends)))),
 	}
 	mask := uint64(len(created.table) - 1)
 	var start uint32

@@ -145,6 +145,8 @@ func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
 	scan.layout = known
 	scan.nextField = 0
 	scan.fieldCount = 0
+	scan.sourceHash = source.hash
+	scan.checksum = 0
 	for !scan.scanCommonFields() {
 		isValid := p.scanAnyField()
 		if !isValid || scan.fieldCount > MaxLineFields {
@@ -166,7 +168,8 @@ func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
 		p.request.fragmentCount++
 	}
 	row.PutHeader(scan.output[len(rows):], source.id, timestamp)
-	p.request.addNumberedRow(scan.output, source, p.line, scan.fieldCount)
+	p.request.addNumberedRow(scan.output, source.destinationIndex, scan.checksum, p.line, scan.fieldCount)
+	p.request.destinations[source.destinationIndex].schemaChecksum += source.hash.ChecksumSchema(known.fieldSetHash)
 	return newline, true
 }
 
@@ -179,6 +182,8 @@ type fieldScan struct {
 	slot       int            // The slot of layout that the next field is expected to have.
 	nextField  row.FieldIndex // The field index that needs no jump.
 	fieldCount int
+	sourceHash row.SourceHash
+	checksum   row.NameChecksum // Of the consumed fields.
 }
 
 // scanAnyField consumes one field with any cached name and any valid value.
@@ -198,6 +203,7 @@ func (p *lineParser) scanAnyField() (ok bool) {
 	scan.slot = slot + 1
 	scan.nextField = field + 1
 	scan.fieldCount++
+	scan.checksum += scan.sourceHash.ChecksumField(field, scan.layout.nameHashes[slot])
 	var err error
 	scan.output, scan.position, err = p.appendValue(scan.output, scan.position+int(scan.layout.slots[slot].length))
 	return err == nil

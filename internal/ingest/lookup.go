@@ -18,7 +18,7 @@ type foundSource struct {
 	layout           *layout // Nil if the source is not cached, or not valid in this request.
 	id               row.SourceID
 	destinationIndex destinationIndex
-	keyHash          uint64
+	hash             row.SourceHash
 }
 
 // sourceLookup finds the sources of a round of lines. The caller sets hashes, and findSources sets sources.
@@ -71,7 +71,8 @@ func (r *requestState) findSources(count int) {
 			destination = r.useLocation(location)
 		}
 		if destination != noDestination {
-			*source = foundSource{layout: layouts[uint32(target)].Load(), id: row.SourceID(target >> 32), destinationIndex: destination, keyHash: entry.keyHash}
+			id := row.SourceID(target >> 32)
+			*source = foundSource{layout: layouts[uint32(target)].Load(), id: id, destinationIndex: destination, hash: row.HashSource(id, entry.keyHash)}
 		}
 	}
 }

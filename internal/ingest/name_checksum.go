@@ -2,67 +2,35 @@ package ingest
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
-// sortSlots returns the slots of indexes, ascending by field index.
-func sortSlots(indexes []row.FieldIndex) []uint32 {
-	slots := make([]uint32, len(indexes))
-	if int(slices.Max(indexes)) == len(indexes)-1 { // No index is missing, so each is its own position.
-		for slot, field := range indexes {
-			slots[field] = uint32(slot)
-		}
-		return slots
+// hashFields returns the hash of the fields that have the names of d and indexes, by slot.
+func (d *dictionary) hashFields(indexes []row.FieldIndex) (hash row.FieldSetHash) {
+	for slot, field := range indexes {
+		hash += row.HashField(field, d.nameHashes[slot])
 	}
-	for slot := range slots {
-		slots[slot] = uint32(slot)
-	}
-	slices.SortFunc(slots, func(first, second uint32) int { return cmp.Compare(indexes[first], indexes[second]) })
-	return slots
+	return hash
 }
 
-// checksumRow returns the checksum of a numbered row that was built from s.
-func (s *foundSource) checksumRow(numbered row.Row) (checksum row.NameChecksum) {
-	known := s.layout
-	indexes := known.indexes
-	nameHashes := known.dictionary.nameHashes
-	sourceHash := row.HashSource(s.id, s.keyHash)
-	slot := 0
-	for field := range numbered.Fields() {
-		if slot >= len(indexes) || indexes[slot] != field {
-			slot = known.findFieldSlot(field)
-		}
-		checksum += sourceHash.ChecksumField(field, nameHashes[slot])
-		slot++
-	}
-	return checksum
-}
-
-// findFieldSlot returns the slot of one of l.indexes.
-func (l *layout) findFieldSlot(field row.FieldIndex) int {
-	position := int(field) // Unless the layout lacks a lower field index.
-	if position >= len(l.sortedSlots) || l.indexes[l.sortedSlots[position]] != field {
-		position, _ = slices.BinarySearchFunc(l.sortedSlots, field, func(slot uint32, field row.FieldIndex) int { return cmp.Compare(l.indexes[slot], field) })
-	}
-	return int(l.sortedSlots[position])
-}
-
-// addNumberedRow is addRow for a numbered row of source.
-func (r *requestState) addNumberedRow(extended []byte, source *foundSource, line, readingCount int) {
-	checksum := source.checksumRow(extended[len(r.rows):])
-	r.addRow(extended, source.destinationIndex, line, readingCount)
+// addNumberedRow is addRow for a numbered row whose values have checksum.
+func (r *requestState) addNumberedRow(extended []byte, destination destinationIndex, checksum row.NameChecksum, line, readingCount int) {
+	r.addRow(extended, destination, line, readingCount)
 	r.records[len(r.records)-1].nameChecksum = checksum
 }
 
-// setNameChecksums gives each part the checksum of the numbered rows that it has now.
+// setNameChecksums gives each part the checksums of the numbered rows that it has now.
 func (r *requestState) setNameChecksums(parts []replica.Part) {
 	for index := range parts {
 		part := &parts[index]
 		state := r.findState(part)
+		if state.lookup == nil && state.unjoinedCommand == nil {
+			part.SchemaChecksum = state.schemaChecksum
+		}
+		state.schemaChecksum = 0 // A later attempt may have other rows.
 		part.NameChecksum = 0
 		if state.namedRowCount == state.rowCount {
 			continue

@@ -52,3 +52,25 @@ func TestValidCachedIDsPassTheChecksum(t *testing.T) {
 		t.Fatalf("%d named rows were applied, expected %d", actual, expected)
 	}
 }
+
+func TestSchemaChecksumMatchesWhileTheCacheHasEveryField(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := newTestWriter(engine)
+	requireWritten(t, writer, newRequest(`m a=0,b\,c=0,d=0 1`))
+	for _, step := range []struct {
+		writer             *Writer
+		text               string
+		expectedMatchCount int
+	}{
+		{writer, "m d=1,a=1 2\nm b\\,c=\"text\" 3", 1},
+		{newTestWriter(engine), "m unknown=2 4", 1},
+		{writer, "m d=3,a=3 5", 1},
+		{writer, "m unknown=4 6", 1},
+		{writer, "m d=5,a=5 7", 2},
+	} {
+		requireWritten(t, step.writer, newRequest(step.text))
+		if actual := engine.SchemaMatchCount(); actual != step.expectedMatchCount {
+			t.Fatalf("after %q, %d parts had the leader's schemas, expected %d", step.text, actual, step.expectedMatchCount)
+		}
+	}
+}

@@ -319,12 +319,13 @@ func (p *remoteParser) parseSample(encoded []byte, source *foundSource, hash sou
 	payload := row.Payload(kind, compactBits)
 	if source.layout != nil {
 		output := slices.Grow(r.rows, row.HeaderBytes+2*row.MaxNumberBytes)[:len(r.rows)+row.HeaderBytes]
-		if field := source.layout.indexes[0]; field != 0 {
+		field := source.layout.indexes[0]
+		if field != 0 {
 			output = row.AppendNumber(output, row.KindJump, uint64(field))
 		}
 		output = row.AppendNumber(output, kind, payload)
 		row.PutHeader(output[len(r.rows):], source.id, timestamp)
-		r.addNumberedRow(output, source, p.ordinal, 1)
+		r.addNumberedRow(output, source.destinationIndex, source.hash.ChecksumField(field, source.layout.nameHashes[0]), p.ordinal, 1)
 		r.fragmentCount++
 		return nil
 	}

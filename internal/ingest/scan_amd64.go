@@ -54,15 +54,16 @@ func prefetchLayouts(sources []foundSource)
 //
 //nolint:unused // The linter does not read assembly.
 const (
-	scanKindInt          = row.KindInt
-	scanKindUint         = row.KindUint
-	scanKindBool         = row.KindBool
-	scanKindFloat32      = row.KindFloat32
-	scanKindFloat64      = row.KindFloat64
-	scanKindString       = row.KindString
-	scanKindJump         = row.KindJump
-	scanMaxShortMantissa = int(row.MaxShortMantissa)
-	scanMaxDigits        = int(row.MaxScale)
+	scanKindInt           = row.KindInt
+	scanKindUint          = row.KindUint
+	scanKindBool          = row.KindBool
+	scanKindFloat32       = row.KindFloat32
+	scanKindFloat64       = row.KindFloat64
+	scanKindString        = row.KindString
+	scanKindJump          = row.KindJump
+	scanMaxShortMantissa  = int(row.MaxShortMantissa)
+	scanMaxDigits         = int(row.MaxScale)
+	scanBindingMultiplier = uint64(row.BindingMultiplier)
 	// scanExponentFlag is added to the kind of a mantissa that an exponent follows. It exceeds every kind.
 	scanExponentFlag = 64
 	// scanFieldBytes is the output space that a jump, a number and the text of a short string need.

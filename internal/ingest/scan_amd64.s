@@ -100,6 +100,7 @@ nextLayout:
 	JEQ   nextLayout
 	MOVQ  layout_dictionary(DX), R10
 	PREFETCH_SLICE(layout_nameList+nameList_slots, 3, nextSlots)
+	PREFETCH_SLICE(layout_nameList+nameList_nameHashes, 3, nextHashes)
 	PREFETCH_SLICE(layout_nameList+nameList_text, 0, nextText)
 	JMP   nextLayout
 
@@ -107,7 +108,7 @@ done:
 	RET
 
 // func scanFieldsAVX2(scan *fieldScan, tables *scanTables) (finished bool)
-TEXT ·scanFieldsAVX2(SB), NOSPLIT, $96-17
+TEXT ·scanFieldsAVX2(SB), NOSPLIT, $120-17
 	MOVQ scan+0(FP), BX
 	MOVQ tables+8(FP), TABLES
 	MOVQ fieldScan_text(BX), FIELD
@@ -126,6 +127,11 @@ TEXT ·scanFieldsAVX2(SB), NOSPLIT, $96-17
 	MOVQ $const_scanMaxSkippedSlots, maxSkippedSlots-48(SP)
 	MOVQ $0, fieldCount-24(SP)
 	MOVQ $0, exponentFlag-96(SP)
+	MOVQ (layout_nameList+nameList_nameHashes)(DX), CX
+	MOVQ CX, nameHashes-104(SP)
+	MOVQ fieldScan_sourceHash(BX), CX
+	MOVQ CX, sourceHash-112(SP)
+	MOVQ $0, checksum-120(SP)
 
 	// outputLimit = &output[min(cap-scanFieldBytes, len+scanMaxOutputBytes)]
 	MOVQ    fieldScan_output+8(BX), OUTPUT
@@ -262,6 +268,16 @@ putNumber:
 
 endField:
 	LEAL 1(DX), NEXT_FIELD
+
+	// row.SourceHash.ChecksumField. The next field depends on none of this.
+	MOVQ  $const_scanBindingMultiplier, DX
+	IMULQ NEXT_FIELD, DX
+	MOVQ  nameHashes-104(SP), AX
+	XORQ  (AX)(SLOT*8), DX
+	MULXQ sourceHash-112(SP), AX, DX
+	XORQ  DX, AX
+	ADDQ  AX, checksum-120(SP)
+
 	INCQ SLOT
 	INCQ fieldCount-24(SP)
 	LEAQ 1(END), FIELD
@@ -280,6 +296,8 @@ save:
 	MOVL NEXT_FIELD, fieldScan_nextField(BX)
 	MOVQ fieldCount-24(SP), CX
 	ADDQ CX, fieldScan_fieldCount(BX)
+	MOVQ checksum-120(SP), CX
+	ADDQ CX, fieldScan_checksum(BX)
 	VZEROUPPER
 	RET
 

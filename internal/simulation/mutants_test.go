@@ -240,6 +240,9 @@ var mutants = []mutant{
 	{"IDs of a lost history are accepted", "simulation.TestLaterWritesSurviveTheLossOfAGroup", false, []substitution{
 		{"replication/replica/routing/proposal.go", "sent.NameChecksum = p.part.NameChecksum", "sent.NameChecksum = 0"},
 	}},
+	{"any schema checksum is accepted", "simulation.TestLaterWritesSurviveTheLossOfAGroup", false, []substitution{
+		{"storage/store/check.go", " && names.ChecksumSchemas(rows) == schemas", ""},
+	}},
 	{"resend searches after an index of a lost history", "replication/replica/routing.TestResendSearchesTheWholeLogOfAnotherHistory", false, []substitution{
 		{"replication/consensus/types.go", " && max(a, b)-min(a, b) < maxElectionGap", ""},
 	}},

@@ -171,7 +171,7 @@ func (s *simulation) send(b *batch, n *node) {
 			cache := &p.caches[r.model.shard]
 			part := replica.Part{Shard: r.model.shard, Term: b.term}
 			part.Command, named[i] = r.encode(cache)
-			part.NameChecksum = r.checksumNames(cache)
+			part.NameChecksum, part.SchemaChecksum = r.checksumNames(cache)
 			r.model.requests[string(part.Command)] = r
 			r.sendCount++
 			write.Parts = append(write.Parts, part)
@@ -244,7 +244,7 @@ func (l line) encodeSourceKey() []byte {
 }
 
 // checksumNames covers the lines that encode sends by their IDs.
-func (r *request) checksumNames(cache *sourceCache) (checksum row.NameChecksum) {
+func (r *request) checksumNames(cache *sourceCache) (checksum row.NameChecksum, schemas row.SchemaChecksum) {
 	for _, l := range r.lines {
 		source := cache.sources[l.turbine]
 		if slices.ContainsFunc(l.fields, func(field row.NamedField) bool { _, isCached := source.fields[field.Name]; return !isCached }) {
@@ -254,8 +254,11 @@ func (r *request) checksumNames(cache *sourceCache) (checksum row.NameChecksum) 
 		for _, field := range l.fields {
 			checksum += sourceHash.ChecksumField(source.fields[field.Name], row.HashName([]byte(field.Name)))
 		}
+		for name, field := range source.fields {
+			schemas += sourceHash.ChecksumSchema(row.HashField(field, row.HashName([]byte(name))))
+		}
 	}
-	return checksum
+	return checksum, schemas
 }
 
 func (s *simulation) cacheResolution(cache *sourceCache, named []line, resolution []byte) {

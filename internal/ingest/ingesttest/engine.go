@@ -32,12 +32,13 @@ type Engine struct {
 	// Intercept, if set, replaces the handling of a part, other than a source lookup. apply is the normal handling.
 	Intercept func(part *replica.Part, backfill bool, apply func())
 
-	mutex         sync.Mutex
-	epoch         uint32
-	shards        map[topology.ShardID]*shard
-	readings      map[Reading]string
-	namedRowCount int
-	lookupCount   int
+	mutex            sync.Mutex
+	epoch            uint32
+	shards           map[topology.ShardID]*shard
+	readings         map[Reading]string
+	namedRowCount    int
+	lookupCount      int
+	schemaMatchCount int
 }
 
 type shard struct {
@@ -80,6 +81,13 @@ func (e *Engine) NamedRowCount() int {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.namedRowCount
+}
+
+// SchemaMatchCount returns the number of parts whose schema checksum has made a pass over their values unnecessary.
+func (e *Engine) SchemaMatchCount() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.schemaMatchCount
 }
 
 // ChangeEpoch forgets every source ID and batch ID, and keeps the readings.
@@ -149,7 +157,14 @@ func (e *Engine) applyPart(part *replica.Part) {
 		part.Outcome = replica.StaleEpoch
 		return
 	}
-	if part.NameChecksum != 0 && part.NameChecksum != target.checksumNames(rows) {
+	hasOtherNames := part.NameChecksum != 0 && part.NameChecksum != target.checksumNames(rows)
+	if part.SchemaChecksum != 0 && part.SchemaChecksum == target.names.ChecksumSchemas(rows) {
+		e.schemaMatchCount++
+		if hasOtherNames {
+			panic(fmt.Sprintf("schema checksum %x matches, but name checksum %x does not", part.SchemaChecksum, part.NameChecksum))
+		}
+	}
+	if hasOtherNames {
 		part.Outcome = replica.Dropped
 		return
 	}

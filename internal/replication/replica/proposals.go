@@ -252,7 +252,7 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 		return
 	}
 	if err == nil {
-		err = g.store.CheckIDs(header, rows, p.NameChecksum, g.deletions.pendingDrops)
+		err = g.store.CheckIDs(header, rows, p.NameChecksum, p.SchemaChecksum, g.deletions.pendingDrops)
 	}
 	switch {
 	case errors.Is(err, store.ErrDroppedSeries), errors.Is(err, store.ErrStaleIDs) && (p.NameChecksum != 0 || !header.Untrusted):

@@ -45,6 +45,7 @@ type index struct {
 	sourceKeys dictionary
 	sourceIDs  vector[row.SourceID] // By slot. Appended after the source's labels are indexed.
 	fields     fieldRuns
+	schemas    vector[uint64] // By slot: the row.SchemaChecksum of the stored fields.
 	// gaps holds, by slot, the fields that the Compaction which built this index has removed. It is immutable afterward.
 	gaps          map[uint32][]fieldGap
 	gapCount      int
@@ -266,7 +267,7 @@ func (x *index) pairValue(pair uint32) string { return x.labelPairs.stringOf(pai
 
 // SizeBytes returns the memory of the definitions. That of dropped ones counts until a Compaction.
 func (c *Catalog) SizeBytes() int64 {
-	return c.sourceKeys.sizeBytes() + c.sourceIDs.sizeBytes() + c.fields.sizeBytes() +
+	return c.sourceKeys.sizeBytes() + c.sourceIDs.sizeBytes() + c.fields.sizeBytes() + c.schemas.sizeBytes() +
 		c.fieldNames.sizeBytes() + c.nameHashes.sizeBytes() + c.sourcesByName.sizeBytes() + c.wideFields.sizeBytes() + c.wideFieldIndexes.sizeBytes() +
 		c.labelNames.sizeBytes() + c.labelPairs.sizeBytes() + c.pairsByLabel.sizeBytes() + c.sourcesByPair.sizeBytes() +
 		16*int64(len(c.dropped)+c.gapCount) + 48*int64(len(c.gaps))

@@ -53,6 +53,7 @@ func (c *Catalog) DefineSource(key []byte) row.SourceID {
 // addSource stores a source without fields, whose ID exceeds all others.
 func (x *index) addSource(source row.SourceID, key []byte) {
 	x.fields.addSlot()
+	x.schemas.appendItem(0)
 	x.indexLabels(x.sourceKeys.insert(key))
 	x.sourceIDs.appendItem(source)
 }
@@ -164,19 +165,24 @@ func (x *index) addPendingFields(slot uint32) {
 	}
 	list := x.listFields(slot)
 	firstPosition := len(list.nameIDs)
+	var added row.FieldSetHash
 	for offset, nameID := range x.pendingNames {
 		if nameID == droppedName {
 			continue
 		}
+		field := list.getField(firstPosition + offset)
+		added += row.HashField(field, *x.nameHashes.at(int(nameID)))
 		x.sourcesByName.add(nameID, slot)
 		if firstPosition+offset >= scannedFieldCount {
 			key := encodeWideFieldKey(slot, nameID)
-			x.wideFieldIndexes.append(list.getField(firstPosition + offset))
+			x.wideFieldIndexes.append(field)
 			x.wideFields.insert(key[:])
 		}
 	}
 	x.raiseMaxFieldCount(int(list.getField(firstPosition + len(x.pendingNames))))
 	x.fields.extend(slot, x.pendingNames)
+	schema := x.schemas.at(int(slot))
+	publishCell(schema, *schema+uint64(x.hashSource(slot).ChecksumSchema(added)))
 	publish.Uint64(&x.storedSeriesCount, x.storedSeriesCount.Load()+uint64(len(x.pendingNames)))
 	x.pendingNames = x.pendingNames[:0]
 }

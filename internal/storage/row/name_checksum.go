@@ -18,8 +18,16 @@ func HashName(name []byte) uint64 { return xxh3.Hash(name) }
 // SourceHash binds a source ID to its key.
 type SourceHash uint64
 
+// BindingMultiplier spreads a source ID or a field index over the bits of a hash.
+const BindingMultiplier = 0x9e3779b97f4a7c15
+
 func bindNumber(hash uint64, number uint32) uint64 {
-	return hash ^ (uint64(number)+1)*0x9e3779b97f4a7c15
+	return hash ^ (uint64(number)+1)*BindingMultiplier
+}
+
+func foldProduct(first, second uint64) uint64 {
+	high, low := bits.Mul64(first, second)
+	return high ^ low
 }
 
 // HashSource returns the SourceHash of source, whose key has the HashName keyHash.
@@ -29,8 +37,25 @@ func HashSource(source SourceID, keyHash uint64) SourceHash {
 
 // ChecksumField returns the term for one value of field, whose name has the HashName nameHash.
 func (h SourceHash) ChecksumField(field FieldIndex, nameHash uint64) NameChecksum {
-	high, low := bits.Mul64(uint64(h), bindNumber(nameHash, uint32(field)))
-	return NameChecksum(high ^ low)
+	return NameChecksum(foldProduct(uint64(h), bindNumber(nameHash, uint32(field))))
+}
+
+// SchemaChecksum states all fields that a sender knows of the sources of numbered rows, as the sum of one term per row.
+// If the leader knows exactly the same, every value has the series that the sender means, and the leader need not
+// visit the values to compute their NameChecksum. A mismatch proves nothing. Zero states nothing.
+type SchemaChecksum uint64
+
+// FieldSetHash is the sum of the HashField of some fields.
+type FieldSetHash uint64
+
+// HashField returns the hash of a set with only field, whose name has the HashName nameHash.
+func HashField(field FieldIndex, nameHash uint64) FieldSetHash {
+	return FieldSetHash(foldProduct(bindNumber(nameHash, uint32(field)), BindingMultiplier))
+}
+
+// ChecksumSchema returns the term for one row of a source with fields. The term of a union is the sum of the terms of its sets.
+func (h SourceHash) ChecksumSchema(fields FieldSetHash) SchemaChecksum {
+	return SchemaChecksum((foldProduct(uint64(h), BindingMultiplier) | 1) * uint64(fields))
 }
 
 // ChecksumNames returns the checksum of the row that AppendResolvedRow builds from the same arguments.

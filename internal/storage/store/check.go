@@ -25,8 +25,10 @@ type SeriesBudget struct {
 // CheckIDs examines a well-formed batch before the leader appends it, so that Apply stores every row under the series
 // that its sender means. It returns ErrDroppedSeries if a numbered row has a series that is dropped or in pendingDrops,
 // and ErrStaleIDs if an ID is undefined or the names do not match expected, which is zero if the sender has stated none.
-func (s *Store) CheckIDs(header row.BatchHeader, rows []byte, expected row.NameChecksum, pendingDrops series.Set) error {
+// schemas only saves time, and requires that the sender has built the rows from the fields that it covers.
+func (s *Store) CheckIDs(header row.BatchHeader, rows []byte, expected row.NameChecksum, schemas row.SchemaChecksum, pendingDrops series.Set) error {
 	names := s.catalog.Load()
+	hasEqualSchemas := schemas != 0 && !header.Untrusted && names.ChecksumSchemas(rows) == schemas
 	hasDrops := len(names.Dropped()) > 0 || len(pendingDrops) > 0
 	var actual row.NameChecksum
 	for ordinal := 0; len(rows) > 0; ordinal++ {
@@ -38,7 +40,7 @@ func (s *Store) CheckIDs(header row.BatchHeader, rows []byte, expected row.NameC
 		case encoded.Named():
 		case hasDrops && (hasSeriesOf(encoded, names.Dropped()) || hasSeriesOf(encoded, pendingDrops)):
 			return ErrDroppedSeries
-		default:
+		case !hasEqualSchemas:
 			checksum, isDefined := names.ChecksumRow(encoded)
 			if !isDefined {
 				return fmt.Errorf("%w: row %d has an undefined source ID (%d) or field index", ErrStaleIDs, ordinal, encoded.Source())
@@ -46,7 +48,7 @@ func (s *Store) CheckIDs(header row.BatchHeader, rows []byte, expected row.NameC
 			actual += checksum
 		}
 	}
-	if expected != 0 && actual != expected {
+	if !hasEqualSchemas && expected != 0 && actual != expected {
 		return fmt.Errorf("%w: their names have the checksum %x, expected %x", ErrStaleIDs, actual, expected)
 	}
 	return nil

@@ -66,7 +66,7 @@ func TestDeletingSeriesFreesTheirMemoryAlsoAfterAStart(t *testing.T) {
 			requireNoError(t, replica.flushAll())
 			cachedRow := row.AppendRow(nil, 1, 11, row.Field{})
 			replica.deleteSeries(t, `{turbine=~"junk.*"}`, times)
-			if err := replica.CheckIDs(row.BatchHeader{}, cachedRow, 0, nil); !errors.Is(err, ErrDroppedSeries) {
+			if err := replica.CheckIDs(row.BatchHeader{}, cachedRow, 0, 0, nil); !errors.Is(err, ErrDroppedSeries) {
 				t.Fatalf("CheckIDs of a dropped source returned %v", err)
 			}
 			requireNoError(t, replica.flushAll())

@@ -82,13 +82,24 @@ func TestSourceWithManyDeletedFieldsIsEqualOnEveryReplica(t *testing.T) {
 	expected["kept3"], expected["temporary1"] = 99, 98
 	var resolutions []string
 	for _, replica := range []*testReplica{unflushed, openReplica(t, fileSystem.Clone(), leader.options), leader, follower} {
-		requireNoError(t, replica.CheckIDs(row.BatchHeader{}, numbered, checksum, nil))
+		requireNoError(t, replica.CheckIDs(row.BatchHeader{}, numbered, checksum, 0, nil))
 		replica.applyNext(append(row.AppendBatchHeader(nil, row.BatchHeader{}), numbered...))
 		replica.applied++
 		resolutions = append(resolutions, string(replica.Apply(replica.applied, encodeValues(9, map[string]uint64{"temporary1": 98}))))
 		requireLastValues(t, replica.Store, expected)
 		if count := len(replica.Catalog().ListStoredFields(0)); replica != unflushed && count != len(expected) {
 			t.Fatalf("the catalog stores %d fields, expected %d", count, len(expected))
+		}
+		if replica != unflushed {
+			var fields row.FieldSetHash
+			for name := range expected {
+				field, _ := replica.Catalog().LookupField(0, []byte(name))
+				fields += row.HashField(field, row.HashName([]byte(name)))
+			}
+			schemas := row.HashSource(0, row.HashName(replica.Catalog().SourceKey(0))).ChecksumSchema(fields)
+			if actual := replica.Catalog().ChecksumSchemas(numbered); actual != schemas {
+				t.Fatalf("the schema checksum is %x, expected %x of the fields that remain", actual, schemas)
+			}
 		}
 		requireNoError(t, replica.flushAll())
 		requireLastValues(t, replica.Store, expected)

@@ -264,7 +264,7 @@ func TestSeriesLimitAndUndefinedIDs(t *testing.T) {
 		row.AppendRow(slices.Clone(untrusted), 1, 3, row.Field{}),
 		row.AppendRow(slices.Clone(untrusted), 0, 3, row.Field{Index: 1}),
 	} {
-		if err := store.CheckIDs(row.BatchHeader{Untrusted: true}, command[row.BatchHeaderBytes:], 0, nil); err == nil {
+		if err := store.CheckIDs(row.BatchHeader{Untrusted: true}, command[row.BatchHeaderBytes:], 0, 0, nil); err == nil {
 			t.Fatalf("CheckIDs accepted the undefined ID in %x", command)
 		}
 		store.apply(testEntry{command: command})

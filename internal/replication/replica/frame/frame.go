@@ -105,14 +105,16 @@ type Proposal struct {
 	// IsResend means that an earlier attempt may be in the log, after SearchAfter.
 	IsResend, IsBackfill bool
 	SearchAfter          topology.LogIndex
-	// NameChecksum describes the command's numbered rows.
-	NameChecksum row.NameChecksum
+	// The checksums describe the command's numbered rows. SchemaChecksum requires topology.Format6.
+	NameChecksum   row.NameChecksum
+	SchemaChecksum row.SchemaChecksum
 }
 
 // The flags in the second byte of a proposal.
 const (
 	flagIsBackfill = 1 << iota
 	flagHasNameChecksum
+	flagHasSchemaChecksum
 )
 
 func (p *Proposal) append(dst, command []byte) []byte {
@@ -121,10 +123,15 @@ func (p *Proposal) append(dst, command []byte) []byte {
 		flags = flagIsBackfill
 	}
 	dst = wire.AppendBool(dst, p.IsResend)
-	if p.NameChecksum == 0 {
-		dst = append(dst, flags)
-	} else {
-		dst = binary.LittleEndian.AppendUint64(append(dst, flags|flagHasNameChecksum), uint64(p.NameChecksum))
+	flagsOffset := len(dst)
+	dst = append(dst, flags)
+	if p.NameChecksum != 0 {
+		dst[flagsOffset] |= flagHasNameChecksum
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(p.NameChecksum))
+	}
+	if p.SchemaChecksum != 0 {
+		dst[flagsOffset] |= flagHasSchemaChecksum
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(p.SchemaChecksum))
 	}
 	dst = wire.AppendUvarints(dst, p.Number, uint64(p.Term), uint64(p.SearchAfter), uint64(RequestIDBytes+len(command)))
 	return append(binary.LittleEndian.AppendUint64(dst, p.RequestID), command...)
@@ -137,6 +144,9 @@ func DecodeProposal(decoder *wire.Decoder) (p Proposal, entryData []byte) {
 	p.IsBackfill = flags&flagIsBackfill != 0
 	if flags&flagHasNameChecksum != 0 {
 		p.NameChecksum = row.NameChecksum(decoder.Uint64())
+	}
+	if flags&flagHasSchemaChecksum != 0 {
+		p.SchemaChecksum = row.SchemaChecksum(decoder.Uint64())
 	}
 	p.Number = decoder.Uvarint()
 	p.Term = topology.Term(decoder.Uvarint())

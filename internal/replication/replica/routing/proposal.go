@@ -129,6 +129,9 @@ func (r *Router) sendAttempt(p *proposal) {
 	p.isInFlight = true
 	sent := frame.Proposal{Attempt: p.attempt, Term: p.term, IsResend: p.isUncertain, IsBackfill: p.write.IsBackfill, SearchAfter: p.searchAfter}
 	sent.NameChecksum = p.part.NameChecksum
+	if r.options.Format.Allows(topology.Format6) {
+		sent.SchemaChecksum = p.part.SchemaChecksum
+	}
 	r.options.Outbox.AddProposal(route.Leader, shard, &sent, p.part.Command)
 }
 

@@ -20,6 +20,8 @@ type Part struct {
 	Term topology.Term
 	// NameChecksum, if not zero, is that of the numbered rows in Command. Other names on the leader cause the outcome Dropped.
 	NameChecksum row.NameChecksum
+	// SchemaChecksum, if not zero, covers every numbered row in Command, and each of its fields.
+	SchemaChecksum row.SchemaChecksum
 
 	Outcome frame.Outcome
 	Reason  string
@@ -170,7 +172,7 @@ func (r *Router) Hold(write *Write) {
 	r.recordDeadline(write.Deadline)
 	for i := range write.Parts {
 		part := &write.Parts[i]
-		*part = Part{Shard: part.Shard, Command: part.Command, Term: part.Term, NameChecksum: part.NameChecksum}
+		*part = Part{Shard: part.Shard, Command: part.Command, Term: part.Term, NameChecksum: part.NameChecksum, SchemaChecksum: part.SchemaChecksum}
 		write.proposals[i] = proposal{write: write, part: part, route: r.findRoute(part.Shard)}
 		r.proposals.add(&write.proposals[i])
 	}
