@@ -43,6 +43,16 @@ So it proceeds only where no listing can have shown a smaller loss: all nodes an
 
 A delayed vouch could cover a later boot on a restored disk. It now names the processes that were listed.
 
+## Failover
+
+Removing the probes of 0.5.0 turned two definite results into unknown outcomes, so two probes came back, each only where a binding cannot help.
+
+- A change without a binding has one attempt. It goes to a node that can list the tokens, which is a linearizable read.
+- After a rejection, the next URL must pass `/health` first. A proxy's 502 for the change itself would have hidden the rejection.
+
+Behind a proxy that sent every second request to a paused node, `delete` never succeeded: the timeout of 60 s outlasts the nonce, and a renewal keeps the parity. A shorter timeout would end deletions that count and match for 20 s.
+So a second copy follows after 12 s, and the first is not canceled.
+
 ## What stays
 
 A request without a precondition has the bytes of a new one, so the check for a disconnect stays for those. Stopping at an unknown outcome stays for clusters below format 6.

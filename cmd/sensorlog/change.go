@@ -61,9 +61,15 @@ var errOutcomeUnknown = errors.New("the outcome is unknown")
 // sendChange is tryURLs for a change. isBound says that the cluster applies at most one copy of it, and none after a later change.
 // That is false only during an upgrade from 0.5.0, and an attempt of unknown outcome is then the last.
 func (f *clientFlags) sendChange(ctx context.Context, isBound bool, send nodeRequest) error {
-	isUnknown := false
+	isUnknown, hasFailed := false, false
 	err := f.tryURLs(ctx, func(node clientFlags) error {
+		if hasFailed && !isUnknown { // A repetition at a failed proxy or a paused node would turn a definite failure into an unknown outcome.
+			if err := node.callAdmin(ctx, http.MethodGet, "/health", statusTimeout, new(any)); err != nil && !isRefusal(err) {
+				return err
+			}
+		}
 		err := send(node)
+		hasFailed = true
 		isUnknown = isUnknown || err != nil && mayTakeEffect(err)
 		if err != nil && isUnknown && !isBound {
 			return finalError{err}
@@ -97,10 +103,23 @@ func (f *clientFlags) changeMap(ctx context.Context, method, path string, form u
 	}
 	if issued.Precondition != "" {
 		path += "?precondition=" + url.QueryEscape(issued.Precondition)
+	} else {
+		f.preferConnectedURL(ctx)
 	}
 	return f.sendChange(ctx, issued.Precondition != "", func(node clientFlags) error {
 		return node.exchangeJSON(ctx, method, path, form, operationTimeout, result)
 	})
+}
+
+// preferConnectedURL moves a URL whose node reaches the metadata group to the front, if there is one. A change without
+// a precondition or a nonce has one attempt, which a partitioned node would end with an unknown outcome.
+func (f *clientFlags) preferConnectedURL(ctx context.Context) {
+	if len(f.URL) > 1 {
+		_ = f.tryURLs(ctx, func(node clientFlags) error { // The change itself reports any failure.
+			_, err := node.fetchTokens(ctx) // A linearizable read in every release.
+			return err
+		})
+	}
 }
 
 // ignoreUnknownPath returns nil for the 404 with which release 0.5.0 answers a request for a precondition or a nonce.

@@ -9,13 +9,18 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
 
-const deletionPath = "/api/v1/delete"
+const (
+	deletionPath = "/api/v1/delete"
+	// deletionHedgeDelay leaves the second copy of an unanswered deletion the time to count, for up to 10 s, within replica.NonceLifetime.
+	deletionHedgeDelay = 12 * time.Second
+)
 
 type deleteCommand struct {
 	clientFlags
@@ -102,6 +107,9 @@ func (c *deleteCommand) confirmDeletion(ctx context.Context, form url.Values) (r
 		return result, err
 	}
 	isBound, needsRenewal := form.Has("nonce"), false
+	if !isBound {
+		c.preferConnectedURL(ctx)
+	}
 	err = c.sendChange(ctx, isBound, func(node clientFlags) (err error) {
 		for range retention.MaxNonceAttempts {
 			if needsRenewal {
@@ -109,7 +117,7 @@ func (c *deleteCommand) confirmDeletion(ctx context.Context, form url.Values) (r
 					return err
 				}
 			}
-			err = node.exchangeJSON(ctx, http.MethodPost, deletionPath, form, operationTimeout, &result)
+			result, err = c.postDeletion(ctx, node, maps.Clone(form))
 			failure, isResponse := errors.AsType[*responseError](err)
 			needsRenewal = isBound && isResponse && failure.isFromNode // The nonce may lack the shards that this node has not reached.
 			if !hasStatus(err, http.StatusPreconditionFailed) {
@@ -125,4 +133,40 @@ func (c *deleteCommand) confirmDeletion(ctx context.Context, form url.Values) (r
 		}
 	}
 	return result, err
+}
+
+// postDeletion sends form to node. If form has a nonce and node has not answered after deletionHedgeDelay, it sends a copy to the next URL
+// while the nonce is still valid. That URL may be the same proxy, which then picks another node.
+func (c *deleteCommand) postDeletion(ctx context.Context, node clientFlags, form url.Values) (deletionReply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type attempt struct {
+		reply deletionReply
+		err   error
+	}
+	attempts := make(chan attempt, 2)
+	post := func(node clientFlags) {
+		var result attempt
+		result.err = node.exchangeJSON(ctx, http.MethodPost, deletionPath, form, operationTimeout, &result.reply)
+		attempts <- result
+	}
+	go post(node)
+	var hedgeTimer <-chan time.Time
+	if form.Has("nonce") {
+		hedgeTimer = time.After(deletionHedgeDelay)
+	}
+	select {
+	case result := <-attempts:
+		return result.reply, result.err
+	case <-hedgeTimer:
+	}
+	node.URL = []string{c.URL[(slices.Index(c.URL, node.URL[0])+1)%len(c.URL)]}
+	go post(node)
+	result := <-attempts
+	if result.err != nil {
+		if other := <-attempts; other.err == nil || !mayTakeEffect(result.err) {
+			result = other
+		}
+	}
+	return result.reply, result.err
 }

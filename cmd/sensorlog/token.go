@@ -28,14 +28,15 @@ type tokenCommand struct {
 
 // issueToken generates a secret, posts form with its hash to path, and prints nothing but the secret on stdout.
 // No response holds the secret, so none can lose it: it is also printed if the outcome stays unknown.
-func (f clientFlags) issueToken(ctx context.Context, path string, form url.Values) error {
+// revokedID is the token that the request revokes at once, or empty.
+func (f clientFlags) issueToken(ctx context.Context, path string, form url.Values, revokedID string) error {
 	secret := security.GenerateSecret()
 	form.Set("sha256", security.HashSecret(secret))
 	var issued security.IssuedToken
 	err := f.changeMap(ctx, http.MethodPost, path, form, &issued)
 	if isRefusal(err) && !errors.Is(err, errOutcomeUnknown) && strings.Contains(err.Error(), `"sha256"`) {
 		// During an upgrade, a node of release 0.5.0 refuses the parameter, and generates the secret itself.
-		if overlap, parseErr := model.ParseDuration(form.Get("overlap")); parseErr == nil && overlap == 0 {
+		if revokedID != "" {
 			return fmt.Errorf("%w; a lost response of that release would lose the secret, so use an upgraded node or a longer --overlap", err)
 		}
 		form.Del("sha256")
@@ -50,6 +51,7 @@ func (f clientFlags) issueToken(ctx context.Context, path string, form url.Value
 		isListed, lookupErr := f.lookUpToken(ctx, secret)
 		if isListed {
 			err = nil
+			issued.UnconfirmedNodes = f.recheckRevocation(ctx, revokedID)
 		} else if lookupErr != nil && !isUnknown && hasStatus(err, http.StatusUnauthorized) {
 			isUnknown, err = true, fmt.Errorf("%w; %w, because a proxy may have repeated the request: %w", err, errOutcomeUnknown, lookupErr)
 		}
@@ -71,8 +73,8 @@ func (f clientFlags) issueToken(ctx context.Context, path string, form url.Value
 }
 
 // lookUpToken reports whether the cluster has the token of secret. It also tries secret as the credential,
-// since a first token or a rotation may have ended the access that f had.
-func (f clientFlags) lookUpToken(ctx context.Context, secret string) (isListed bool, err error) {
+// since a first token or a rotation may have ended the access that f had. f then keeps it.
+func (f *clientFlags) lookUpToken(ctx context.Context, secret string) (isListed bool, err error) {
 	tokens, err := f.fetchTokens(ctx)
 	if err != nil {
 		f.Token = secret
@@ -81,6 +83,29 @@ func (f clientFlags) lookUpToken(ctx context.Context, secret string) (isListed b
 		}
 	}
 	return slices.ContainsFunc(tokens, func(token security.Token) bool { return token.ID == security.ComputeTokenID(secret) }), err
+}
+
+// recheckRevocation returns the nodes that a lost response would have named as not having saved the revocation of id, which may be empty.
+func (f clientFlags) recheckRevocation(ctx context.Context, id string) (unconfirmedNodes []string) {
+	if id == "" {
+		return nil
+	}
+	unconfirmedNodes, err := f.revokeToken(ctx, id)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "Warning: some nodes may still accept the old token; run `sensorlog token revoke %s` to check: %v\n", id, err)
+	}
+	return unconfirmedNodes
+}
+
+func (f clientFlags) revokeToken(ctx context.Context, id string) (unconfirmedNodes []string, err error) {
+	var result struct {
+		UnconfirmedNodes []string `json:"unconfirmed_nodes"`
+	}
+	// A revocation needs no precondition: a late copy undoes nothing, and no other change should make it fail.
+	err = f.sendChange(ctx, true, func(node clientFlags) error {
+		return node.callAdmin(ctx, http.MethodDelete, tokensPath+"/"+url.PathEscape(id), operationTimeout, &result)
+	})
+	return result.UnconfirmedNodes, err
 }
 
 func (f clientFlags) fetchTokens(ctx context.Context) ([]security.Token, error) {
@@ -101,7 +126,7 @@ type tokenCreateCommand struct {
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context) error {
-	return c.issueToken(ctx, tokensPath, url.Values{"roles": {c.Role.String()}, "description": {c.Description}})
+	return c.issueToken(ctx, tokensPath, url.Values{"roles": {c.Role.String()}, "description": {c.Description}}, "")
 }
 
 type tokenListCommand struct{ clientFlags }
@@ -130,7 +155,11 @@ type tokenRotateCommand struct {
 }
 
 func (c *tokenRotateCommand) Run(ctx context.Context) error {
-	return c.issueToken(ctx, tokensPath+"/"+url.PathEscape(c.ID)+"/rotate", url.Values{"overlap": {c.Overlap}})
+	revokedID := ""
+	if overlap, err := model.ParseDuration(c.Overlap); err == nil && overlap == 0 {
+		revokedID = c.ID
+	}
+	return c.issueToken(ctx, tokensPath+"/"+url.PathEscape(c.ID)+"/rotate", url.Values{"overlap": {c.Overlap}}, revokedID)
 }
 
 type tokenRevokeCommand struct {
@@ -139,15 +168,9 @@ type tokenRevokeCommand struct {
 }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context) error {
-	var result struct {
-		UnconfirmedNodes []string `json:"unconfirmed_nodes"`
-	}
-	// A revocation needs no precondition: a late copy undoes nothing, and no other change should make it fail.
-	err := c.sendChange(ctx, true, func(node clientFlags) error {
-		return node.callAdmin(ctx, http.MethodDelete, tokensPath+"/"+url.PathEscape(c.ID), operationTimeout, &result)
-	})
-	if err == nil && len(result.UnconfirmedNodes) > 0 {
-		return fmt.Errorf("token %s is revoked, but %s", c.ID, describeUnconfirmedNodes(result.UnconfirmedNodes))
+	unconfirmedNodes, err := c.revokeToken(ctx, c.ID)
+	if err == nil && len(unconfirmedNodes) > 0 {
+		return fmt.Errorf("token %s is revoked, but %s", c.ID, describeUnconfirmedNodes(unconfirmedNodes))
 	}
 	return err
 }
