@@ -375,3 +375,20 @@ func TestBypassOfADamagedLeaderStaysLinearizable(t *testing.T) {
 		t.Fatalf("Readings of intact pages returned %v", err)
 	}
 }
+
+// The series of the shards that the failed node has delivered still count.
+func TestMaxSeriesHoldsAfterANodeFails(t *testing.T) {
+	var cluster *querytest.Cluster
+	addSeries := func() {
+		for turbine := range 12 {
+			model{}.write(cluster, querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), "new_log", origin, row.FloatValue(1))
+		}
+	}
+	cluster = startClusterWithCuts(t, 12, 2<<20, addSeries, 6_000_000)
+	writeLongSeries(cluster)
+	request := makeRequest(t, `{__name__=~".*log"}`)
+	request.MaxSeries = 12
+	if err := cluster.Services[1].Readings(t.Context(), request, discardReadings); !errors.Is(err, query.ErrLimit) {
+		t.Errorf("Readings returned %v, expected ErrLimit", err)
+	}
+}

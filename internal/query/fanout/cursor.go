@@ -111,6 +111,10 @@ func (s *stream) deliverPage(part *cursor, page []byte, unfinished bool) error {
 		}
 		return s.forwardPage(part, page, unfinished)
 	})
+	// A node reports one count for all its shards, so the coordinator cannot keep that of the delivered ones when it retries the others.
+	if err == nil && s.decoder != nil && s.plan.Operation < plan.OperationSeries {
+		err = s.failQuery(s.plan.CheckSeriesCount(s.decoder.Series.Ordinal))
+	}
 	if err == nil && !unfinished {
 		part.output.Unlock()
 	}
