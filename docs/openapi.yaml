@@ -690,7 +690,7 @@ components:
     db: {name: db, in: query, schema: {type: string}, description: "The same as bucket"}
     rp: {name: rp, in: query, schema: {type: string}, description: "Retention policy. Any but autogen gives the bucket db/rp"}
     writePrecision: {name: precision, in: query, schema: {type: string}, description: "Unit of the timestamps: ns, us, ms, s, m, h or auto. Default: ns, and auto for /api/v3/write_lp"}
-    acceptPartial: {name: accept_partial, in: query, schema: {type: boolean, default: true}, description: "With false, no line is stored if the node finds one invalid"}
+    acceptPartial: {name: accept_partial, in: query, schema: {type: boolean, default: true}, description: "With false, no line is stored if one is invalid or exceeds a limit"}
     batchID: {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 128}, description: "A retry with the same ID and body applies at most once"}
     encoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, snappy]}, description: "Compression of the body"}
     match: {name: "match[]", in: query, required: true, schema: {type: array, items: {type: string}}, description: "Prometheus selectors; their union applies"}

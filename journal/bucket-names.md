@@ -7,7 +7,10 @@
 |---|---|
 | The normalized name | 422 while the ID is recent, and later a second copy |
 | The name as sent | Recognized. But a source without a shard key is hashed with its bucket, and may move to a shard that knows the fingerprint from other rows. If its first attempt had failed, the retry would get 204 and store nothing |
-| The name as sent, unless a row changes its shard (chosen) | Recognized for turbines. Otherwise as in the first row: never a silent loss, and the merge removes a second copy |
+| The name as sent, unless a row changes its shard | Recognized for turbines. Otherwise as in the first row: never a silent loss, and the merge removes a second copy |
+| The same, and a batch whose rows would move keeps the name of its first attempt (chosen) | Always recognized. The node looks the other name's fingerprint up on all of the batch's shards, with the lookup that 0.5.0 answers too |
+
+Below format 6 a new such batch gets the name as sent, because its retry may reach a node of 0.5.0, which looks nothing up. Omitting only the rows that the old shards have would have needed a second batch ID for the rest.
 
 The check needs each row's source key, which the cache does not hold, so such a batch is parsed without the cache. Its cost was not measured.
 
@@ -23,5 +26,4 @@ Such a body now has another fingerprint, as in the first row above. A second bat
 
 ## accept_partial
 
-Refusing `accept_partial=false` outright would have made clients discard valid batches. The node checks all lines before it submits any, as InfluxDB 3 does. A shard's own limits come after other shards have committed,
-and undoing those would need a transaction across shards, so they still refuse single lines.
+Refusing `accept_partial=false` outright would have made clients discard valid batches. The node checks all lines before it submits any, as InfluxDB 3 does. A shard's own limits are [checked first](partial-batches.md#accept_partialfalse).

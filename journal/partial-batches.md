@@ -46,6 +46,20 @@ The client removed refused rows itself, and sent the rest under the same ID. A s
 Rows that a full directory refuses never reach a node, so the client does send their fingerprints. Before, it held the whole batch, and 16 such batches stopped it.
 A second gap was between renaming a failed batch's file and the program's `Wait` or `Flush`. Leaving the file for the next client to send again would reorder it after later batches, so the error is stored beside it instead.
 
+## accept_partial=false
+
+The series limit, the directory limit and a shard's floor refused lines after other shards had committed, so the other lines were stored.
+
+| Option | Why not, or why |
+|---|---|
+| Only stop resending the trimmed part | Atomic on that shard alone. It suffices for a request with one part, which takes no further round trip |
+| Define the series first, in an entry without readings | A rejected request would use up the limit |
+| Two-phase commit | A coordinator's failure would block shards, for the sake of one parameter |
+| **Send each part as a lookup first** | Chosen. A leader takes a lookup through the floor and the series limit, and 0.5.0 does too, so it needs no format version |
+
+A limit that is reached between the lookup and the write still gives a partial write, and says so. That includes shards that each fit into a node's series memory, but not together. The cost was not measured.
+Wrong guess: that the lookup flag could be set last. Writing the header clears the flag of the omissions, and the shard took them for malformed rows.
+
 ## A model of the answers
 
 `TestRetriesMatchTheirAnswersAtTheLimits` mixes writes, retries, corrections, deletions and rebuilds, in line protocol and through the Go client. A row must take effect at the first answer that does not refuse it, and never again.

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
@@ -14,18 +16,19 @@ func hasSameDestination(layout sharding.Layout, first, second []byte) bool {
 	return key == layout.FindKey(second) && (key != sharding.Key{} || layout.HashSource(first) == layout.HashSource(second))
 }
 
-// parseIdentifiedRows is parseRows for a batch with an ID. It returns the bucket name for the batch's fingerprint: sentBucket,
-// so that an attempt through any release is recognized, unless a row belongs to another shard under that name.
-func (r *requestState) parseIdentifiedRows(sentBucket string, body []byte, parse func() error) (fingerprintBucket []byte, err error) {
+// parseIdentifiedRows is parseRows for a batch with an ID. It calls setContent with the bucket name for the batch's fingerprint:
+// sentBucket, so that an attempt through any release is recognized, unless a row belongs to another shard under that name.
+// Such a batch is stored and fingerprinted under the name that an earlier attempt has used.
+func (r *requestState) parseIdentifiedRows(sentBucket string, body []byte, parse func() error, setContent func(bucket []byte)) error {
 	if sentBucket == string(r.bucket) || sentBucket == row.DefaultBucket {
-		return r.bucket, r.parseRows(body, parse)
+		setContent(r.bucket)
+		return r.parseRows(body, parse)
 	}
 	cache := r.cache
 	r.cache = emptySourceCache // Only a named row has its source key.
-	err = r.parseRows(body, parse)
-	r.cache = cache
-	if err != nil {
-		return nil, err
+	defer func() { r.cache = cache }()
+	if err := r.parseRows(body, parse); err != nil {
+		return err
 	}
 	sent, keepsDestinations := []byte(sentBucket), true
 	var sentKey []byte
@@ -35,9 +38,58 @@ func (r *requestState) parseIdentifiedRows(sentBucket string, body []byte, parse
 		keepsDestinations = keepsDestinations && hasSameDestination(r.writer.layout, key, sentKey)
 	})
 	if keepsDestinations {
-		return sent, nil
+		setContent(sent)
+		return nil
 	}
-	return r.bucket, nil
+	parseWithBucket := func(bucket string) error {
+		r.resetRows()
+		r.bucket = append(r.bucket[:0], bucket...)
+		setContent(r.bucket)
+		return r.parseRows(body, parse)
+	}
+	preferred, other := string(r.bucket), sentBucket
+	if !r.writer.config.Format.Allows(topology.Format6) { // The next attempt may reach a node of 0.5.0.
+		preferred, other = other, preferred
+	}
+	if err := parseWithBucket(other); err != nil {
+		return err
+	}
+	isRecorded, err := r.isBatchRecorded()
+	if err != nil {
+		return err
+	} else if isRecorded {
+		preferred = other
+	}
+	return parseWithBucket(preferred)
+}
+
+// isBatchRecorded reports whether a shard of the staged rows has applied r.key. The rows must be parsed again afterwards.
+func (r *requestState) isBatchRecorded() (isRecorded bool, err error) {
+	if err := r.routeRows(); err != nil {
+		return false, err
+	}
+	lookups := make([]replica.Part, len(r.destinations))
+	for index := range lookups {
+		state := &r.destinations[index]
+		header := row.BatchHeader{Key: state.DeriveBatchKey(r.key), HasID: true, Epoch: state.epoch, IsLookup: true}
+		lookups[index] = replica.Part{Shard: state.Shard, Command: row.AppendBatchHeader(nil, header)}
+	}
+	r.slot.Release()
+	r.writer.config.Engine.Write(lookups, r.deadline, r.isBackfill)
+	for index := range lookups {
+		switch lookup := &lookups[index]; lookup.Outcome {
+		case replica.Committed, replica.Omitted:
+			isRecorded = true
+		case replica.Absent, replica.Conflict: // An attempt under the other name has the same ID.
+		default:
+			r.observeEpoch(lookup)
+			err = newError(Rejected, "shard %d: %s; nothing was stored, send the batch again", lookup.Shard, lookup.Reason)
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	return isRecorded, r.acquireSlot()
 }
 
 // appendNormalizedRows appends the valid rows of a binary request, with the buckets of the named ones normalized. The result

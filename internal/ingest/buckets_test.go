@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -65,7 +68,9 @@ func computeReleasedFingerprint(protocol Protocol, precision time.Duration, id, 
 func newFingerprintRecorder(fingerprints *[]uint64) *Writer {
 	return newTestWriter(&ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
 		header, _, _ := row.ParseBatch(part.Command)
-		*fingerprints = append(*fingerprints, header.Key.Content)
+		if !header.IsLookup {
+			*fingerprints = append(*fingerprints, header.Key.Content)
+		}
 		apply()
 	}})
 }
@@ -109,6 +114,32 @@ func TestRemoteWriteKeepsItsFingerprintOnlyIfItKeepsItsSeries(t *testing.T) {
 		released := computeReleasedFingerprint(RemoteWrite, time.Millisecond, "id", "", string(body))
 		if distinct := slices.Compact(fingerprints); len(distinct) != 1 || (distinct[0] != released) != test.wasRefused {
 			t.Errorf("%+v: fingerprints = %x, expected one, which differs from %x only if 0.5.0 refused a series", test, distinct, released)
+		}
+	}
+}
+
+// A node below format 6 writes such a batch as release 0.5.0 does.
+func TestRetryKeepsTheBucketOfTheFirstAttempt(t *testing.T) {
+	body := "m,turbine=t1 v=1i 1\n"
+	for index := range 20 {
+		body += fmt.Sprintf("m,mast=%d v=1i 1\n", index)
+	}
+	for _, expectedBucket := range []string{"wind/autogen", "wind"} {
+		engine := &ingesttest.Engine{}
+		writers := []*Writer{newTestWriter(engine), newTestWriter(engine)}
+		writers[0].config.Format = new(topology.ClusterFormat)
+		if expectedBucket == "wind" {
+			slices.Reverse(writers)
+		}
+		for _, writer := range append(writers, writers...) {
+			request := newRequestWithID("id", body)
+			request.Bucket = "wind/autogen"
+			requireWritten(t, writer, request)
+			requireNoMemoryHeld(t, writer)
+		}
+		stored := slices.Collect(maps.Keys(engine.Readings()))
+		if len(stored) != 21 || slices.ContainsFunc(stored, func(r ingesttest.Reading) bool { return !strings.Contains(r.Series, "="+expectedBucket+",") }) {
+			t.Errorf("readings = %v, expected 21 in the bucket %s", stored, expectedBucket)
 		}
 	}
 }

@@ -17,7 +17,7 @@ const (
 
 // joinParts replaces the commands of r.parts with joined ones, where that saves a quarter of the rows.
 func (r *requestState) joinParts() {
-	if 2*r.fragmentCount < len(r.records) {
+	if 2*r.fragmentCount < len(r.records) || r.refusesPartialWrite { // Its first refusal is final, and must name lines.
 		return
 	}
 	for index := range r.parts {

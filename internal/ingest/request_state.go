@@ -28,6 +28,8 @@ type requestState struct {
 	retentionFloor int64
 	requiredFloor  int64 // See row.Omissions.
 	readingCount   int
+	// refusesPartialWrite is Request.RefusesPartialWrite.
+	refusesPartialWrite bool
 	// fragmentCount is the number of rows that may share their source and timestamp with others.
 	fragmentCount int
 	joiner        row.Joiner

@@ -78,6 +78,9 @@ func (r *requestState) submitParts() error {
 		r.writeParts(pending)
 		detachOmissions(pending)
 		r.learnResolutions(pending)
+		if r.refusesPartialWrite && tally == (outcomeTally{}) && r.rejectRefusedParts(pending) {
+			return errLinesRejected
+		}
 		retries := pending[:0]
 		for index := range pending {
 			part := &pending[index]
@@ -103,15 +106,19 @@ func (r *requestState) writeParts(parts []replica.Part) {
 	now := time.Now()
 	var committedBytes int64
 	for index := range parts {
-		switch part := &parts[index]; part.Outcome {
-		case replica.Committed:
-			committedBytes += int64(len(part.Command))
-		case replica.StaleEpoch:
-			r.writer.router.ObserveEpoch(part.Shard, part.Epoch)
+		r.observeEpoch(&parts[index])
+		if parts[index].Outcome == replica.Committed {
+			committedBytes += int64(len(parts[index].Command))
 		}
 	}
 	r.flow.writeWindow.endWrite(write, now, committedBytes, r.flow.queue.IsShedding(admission.LiveWrite))
 	r.flow.recordOutcomes(parts, !now.Before(r.deadline))
+}
+
+func (r *requestState) observeEpoch(part *replica.Part) {
+	if part.Outcome == replica.StaleEpoch {
+		r.writer.router.ObserveEpoch(part.Shard, part.Epoch)
+	}
 }
 
 func sumCommandBytes(parts []replica.Part) (sizeBytes int64) {

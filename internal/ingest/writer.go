@@ -146,7 +146,7 @@ type Request struct {
 	BatchID       string        // The Idempotency-Key; empty for none.
 	Client        string        // The sender's address, for the list of rejected lines.
 	AccessDelay   time.Duration // The time that the check of its token took, which counts against its timeout.
-	// RefusesPartialWrite means that no line is submitted if this node finds one invalid.
+	// RefusesPartialWrite means that no line is stored if one is invalid, or exceeds a limit.
 	RefusesPartialWrite bool
 	// IsFromEarlierSpool means that a binary request has binarywrite.EarlierSpoolHeader.
 	IsFromEarlierSpool bool
@@ -156,11 +156,11 @@ type Request struct {
 func (w *Writer) WriteLines(request *Request) error {
 	return w.handleRequest(LineProtocol, request, func(r *requestState, body []byte) error {
 		parser := &r.parser
-		parser.namespace = newNamespace(LineProtocol, r.bucket)
 		parser.precision = cmp.Or(request.Precision, time.Nanosecond)
 		now := time.Now().UnixNano()
 		parser.defaultTimestamp = now - now%int64(max(parser.precision, 1))
 		return r.writeParsedRows(request, LineProtocol, parser.precision, body, func() error {
+			parser.namespace = newNamespace(LineProtocol, r.bucket)
 			r.hasTextLines = true
 			r.spellingBytes = len(body)
 			return parser.parseLines(padText(body))
@@ -215,6 +215,7 @@ func (r *requestState) beginRequest(request *Request) error {
 	r.bucket = append(r.bucket[:0], row.NormalizeBucket(request.Bucket)...)
 	r.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
 	r.hasID = request.BatchID != ""
+	r.refusesPartialWrite = request.RefusesPartialWrite
 	if r.hasID {
 		r.key.ID = xxh3.HashString(request.BatchID)
 	}
@@ -245,26 +246,35 @@ func (r *requestState) writeParsedRows(request *Request, protocol Protocol, prec
 			// Releases up to 0.5.0 stored such a batch without those series. Under their fingerprint, a retry would get 204 and omit them too.
 			fingerprint = ^fingerprint
 		}
-		var bucket []byte
-		bucket, err = r.parseIdentifiedRows(request.Bucket, body, parse)
-		r.setContent(protocol, precision, fingerprint, bucket)
+		err = r.parseIdentifiedRows(request.Bucket, body, parse, func(bucket []byte) { r.setContent(protocol, precision, fingerprint, bucket) })
 	} else {
 		err = r.parseRows(body, parse)
 	}
 	if err != nil {
 		return err
 	}
-	if request.RefusesPartialWrite && r.invalidCount > 0 {
+	if r.refusesPartialWrite && r.invalidCount > 0 {
 		return r.reportRejections(request, false)
 	}
 	r.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.
 	if err := r.splitRows(); err != nil {
 		return err
 	}
-	if sumCommandBytes(r.parts) > MaxAtomicBytes {
-		return r.submitInPieces()
+	if r.refusesPartialWrite {
+		err = r.checkLimits()
 	}
-	return r.submitParts()
+	switch {
+	case err != nil:
+	case sumCommandBytes(r.parts) > MaxAtomicBytes:
+		r.refusesPartialWrite = false // The refusal of one piece says nothing about the earlier ones.
+		err = r.submitInPieces()
+	default:
+		err = r.submitParts()
+	}
+	if errors.Is(err, errLinesRejected) {
+		return r.reportRejections(request, false)
+	}
+	return err
 }
 
 // reportRejections returns the error of a request with invalid lines. isStored means that its valid lines are persisted.

@@ -147,7 +147,7 @@ func (e *Engine) applyPart(part *replica.Part) {
 		panic(err)
 	}
 	summary, err := row.Validate(rows)
-	if err != nil || summary.RowCount == 0 && len(part.Command) == row.BatchHeaderBytes || header.HasNamedRows != (summary.NamedRowCount > 0) || summary.Times.Max > header.Key.MaxTimestamp {
+	if err != nil || summary.RowCount == 0 && len(part.Command) == row.BatchHeaderBytes && !header.IsLookup || header.HasNamedRows != (summary.NamedRowCount > 0) || summary.Times.Max > header.Key.MaxTimestamp {
 		panic(fmt.Sprintf("header %+v does not describe rows %+v (error: %v)", header, summary, err))
 	}
 	target := e.findShard(part.Shard)
@@ -191,6 +191,8 @@ func (e *Engine) applyPart(part *replica.Part) {
 		if recorded := findOmissions(omissions, target.omissionsByID[header.Key.ID]); len(recorded) < omissions.Len() {
 			part.Repetition = &frame.Repetition{ReadingsFloor: math.MinInt64, RecordedOmissions: recorded}
 		}
+	case header.IsLookup:
+		part.Outcome = replica.Absent
 	default:
 		if header.HasID {
 			target.omissionsByID[header.Key.ID] = bytes.Clone(row.ParseOmissions(part.Command).Fingerprints)

@@ -5,7 +5,7 @@ import (
 )
 
 // isFinalRefusal reports whether a client discards rows on outcome, which the leader has derived from its own state.
-// Absent is final too: its sender writes the batch under another key.
+// Absent is final too: its sender may write the batch under another key.
 func isFinalRefusal(outcome Outcome) bool {
 	return outcome == SeriesLimit || outcome == Expired || outcome == Conflict || outcome == Invalid || outcome == Absent
 }

@@ -42,7 +42,7 @@ type BatchHeader struct {
 	Epoch        uint32 // The shard epoch in which the IDs were resolved.
 	// HasCompleteOmissions means that a limit has refused no row other than the command's omissions.
 	HasCompleteOmissions bool
-	// IsLookup means that the leader answers the command as a retry or with Absent, and never appends it. Only release 0.5.0 sets it.
+	// IsLookup means that the leader answers the command as a retry or with Absent, and never appends it.
 	IsLookup bool
 }
 

@@ -1,0 +1,77 @@
+package ingest
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+func TestShardLimitRejectsAllLinesOfAnAtomicWrite(t *testing.T) {
+	for name, rejected := range map[string]string{"series limit": "m,turbine=t0 a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1,j=1,k=1 5\n", "floor": "m,turbine=t0 v=1i 1\n"} {
+		for _, turbineCount := range []int{1, 10} {
+			for _, id := range []string{"", "id"} {
+				for _, losesIDs := range []bool{false, true} {
+					engine := &ingesttest.Engine{SeriesLimit: 10, Intercept: refuseTimestampOne}
+					writer := newTestWriter(engine)
+					requireWritten(t, writer, newRequest(formatTurbineLines(turbineCount, 1, 5)))
+					if losesIDs {
+						engine.RollBackIDs()
+					}
+					expected, valid := engine.Readings(), formatTurbineLines(turbineCount, 2, 5)
+					request := newRequestWithID(id, valid+rejected)
+					request.RefusesPartialWrite = true
+					err := writer.WriteLines(request)
+					if !slices.Equal(listInvalidLines(t, err), []int{turbineCount + 1}) || !strings.Contains(err.Error(), "nothing was stored") {
+						t.Fatalf("%s, %d turbines, ID %q: actual %v, expected a rejection for the last line", name, turbineCount, id, err)
+					}
+					requireReadings(t, engine, expected)
+
+					request = newRequestWithID(id, valid)
+					request.RefusesPartialWrite = true
+					requireWritten(t, writer, request)
+					for reading := range maps.Keys(expected) {
+						expected[reading] = "2i"
+					}
+					requireReadings(t, engine, expected)
+					requireNoMemoryHeld(t, writer)
+				}
+			}
+		}
+	}
+}
+
+// refuseTimestampOne acts as a shard whose floor is 2.
+func refuseTimestampOne(part *replica.Part, _ bool, apply func()) {
+	_, rows, _ := row.ParseBatch(part.Command)
+	part.RefusedRows = nil
+	for ordinal := 0; len(rows) > 0; ordinal++ {
+		var current row.Row
+		if current, rows = row.NextRow(rows); current.Timestamp() == 1 {
+			part.Outcome, part.RefusedRows = replica.Expired, append(part.RefusedRows, ordinal)
+		}
+	}
+	if len(part.RefusedRows) == 0 {
+		apply()
+	}
+}
+
+func TestLimitThatIsReachedAfterTheCheckIsReportedAsAPartialWrite(t *testing.T) {
+	engine := &ingesttest.Engine{Intercept: func(part *replica.Part, isBackfill bool, apply func()) {
+		if header, _, _ := row.ParseBatch(part.Command); header.IsLookup {
+			apply()
+		} else {
+			refuseTimestampOne(part, isBackfill, apply)
+		}
+	}}
+	request := newRequest(formatTurbineLines(10, 1, 5) + "m,turbine=t0 v=1i 1\n")
+	request.RefusesPartialWrite = true
+	failure := requireClass(t, newTestWriter(engine).WriteLines(request), Invalid)
+	if !failure.IsPartial || !strings.HasPrefix(failure.Message, "partial write") || len(engine.Readings()) != 10 {
+		t.Errorf("actual %v with %d readings, expected a partial write of 10", failure, len(engine.Readings()))
+	}
+}
