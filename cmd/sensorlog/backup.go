@@ -105,7 +105,7 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	return directory.Create(ctx, backup.Options{
 		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
-		RequiresTokens:    status.RequiresTokens,
+		RequiresTokens: status.RequiresTokens, Format: status.FormatVersion,
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
 		HasCompleteOmissions: status.HasCompleteOmissions,
 		RebuildDirectory: func(ctx context.Context) error {

@@ -328,6 +328,20 @@ func FuzzReceiveStream(f *testing.F) {
 	})
 }
 
+// Release 0.5.0 restores only versions 1 to 3, and cannot read all segments of cluster format 6.
+func TestBackupAtFormat6HasManifestVersion4(t *testing.T) {
+	engine, directory := newTestEngine(t), newDirectory(memfs.New())
+	engine.writeSegments(20, 10)
+	options := engine.buildOptions(nil)
+	options.Format = topology.Format6
+	result, err := directory.Create(t.Context(), options)
+	requireNoError(t, err)
+	if result.Manifest.Version != 4 {
+		t.Errorf("the manifest has version %d, expected 4", result.Manifest.Version)
+	}
+	requireRestore(t, directory, "", memfs.New(), computeDigest(t, engine.store))
+}
+
 // Releases before 0.5.0 restore only versions 1 and 2, and would take canceled batch IDs for applied ones.
 func TestNewBackupHasManifestVersion3(t *testing.T) {
 	result, err := newDirectory(memfs.New()).Create(t.Context(), newTestEngine(t).buildOptions(nil))

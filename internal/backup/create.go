@@ -36,6 +36,7 @@ type Options struct {
 	ShardKey       string
 	LocalityKey    string
 	RequiresTokens bool
+	Format         topology.FormatVersion
 	// HasCompleteOmissions is that of Manifest.
 	HasCompleteOmissions bool
 	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
@@ -74,7 +75,7 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 		return Result{}, err
 	}
 	manifest := &Manifest{
-		Version: manifestVersion, ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
+		Version: selectVersion(options.Format), ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
 		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, RequiresTokens: options.RequiresTokens, Shards: make([]Shard, options.ShardCount),
 		HasCompleteOmissions: options.HasCompleteOmissions,
 	}

@@ -18,8 +18,18 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
-// manifestVersion is the version that Create writes.
-const manifestVersion = 3
+// The versions that Create writes. An earlier release refuses a backup by its version, before it founds a cluster on files that it cannot read.
+const (
+	manifestVersion        = 3
+	format6ManifestVersion = 4 // The cluster was at topology.Format6.
+)
+
+func selectVersion(format topology.FormatVersion) int {
+	if format >= topology.Format6 {
+		return format6ManifestVersion
+	}
+	return manifestVersion
+}
 
 // selectLegacyVersion returns the version of a manifest that a release before 0.5.0 wrote.
 func selectLegacyVersion(localityKey string) int {
@@ -149,9 +159,9 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	if err := json.Unmarshal(document, m); err != nil {
 		return nil, err
 	}
-	if m.Version != selectLegacyVersion(m.LocalityKey) && m.Version != manifestVersion || len(m.Shards) == 0 {
-		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d or %d",
-			m.Version, len(m.Shards), selectLegacyVersion(m.LocalityKey), manifestVersion)
+	if m.Version != selectLegacyVersion(m.LocalityKey) && m.Version != manifestVersion && m.Version != format6ManifestVersion || len(m.Shards) == 0 {
+		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d, %d or %d",
+			m.Version, len(m.Shards), selectLegacyVersion(m.LocalityKey), manifestVersion, format6ManifestVersion)
 	}
 	for id, shard := range m.Shards {
 		if err := shard.validate(); err != nil {

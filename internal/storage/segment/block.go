@@ -22,7 +22,7 @@ var AllPositions = func() (positions [MaxBlockRows]uint16) {
 	return positions
 }()
 
-// Block holds decoded readings of one source. Its fields share one list of timestamps.
+// Block holds decoded readings of one source. Its timestamps are the union of those of its fields.
 type Block struct {
 	Timestamps []int64  // Strictly ascending.
 	Columns    []Column // Strictly ascending by Field. Those past the length keep their buffers for reuse.
@@ -83,12 +83,17 @@ func (c *Column) SelectTimestamps(blockTimestamps []int64, buffer *[]int64) []in
 	if len(c.Sparse) == 0 || len(c.Sparse) == len(blockTimestamps) {
 		return blockTimestamps[:c.Values.Len()]
 	}
-	selected := slices.Grow((*buffer)[:0], len(c.Sparse))[:len(c.Sparse)]
-	for i, position := range c.Sparse {
-		selected[i] = blockTimestamps[position]
+	*buffer = gatherTimestamps(*buffer, blockTimestamps, c.Sparse)
+	return *buffer
+}
+
+// gatherTimestamps returns the timestamps at positions, in the memory of dst.
+func gatherTimestamps(dst, timestamps []int64, positions []uint16) []int64 {
+	dst = slices.Grow(dst[:0], len(positions))[:len(positions)]
+	for i, position := range positions {
+		dst[i] = timestamps[position]
 	}
-	*buffer = selected
-	return selected
+	return dst
 }
 
 // RemoveRows removes the values at the positions [start, end), and reports whether there were any.

@@ -1,7 +1,7 @@
 package segment
 
 import (
-	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -9,11 +9,12 @@ import (
 
 // A block is a column set. All numbers are varints:
 //
-//	| header_length | row_count | timestamps_length | entries | timestamps | columns |
+//	| header_length | lists | entries | timestamps of each list | columns |
 //
-// header_length covers row_count to entries. An entry is column_length<<2 | sparse<<1 | has_gap, followed,
-// if has_gap, by the number of field indexes skipped. A block that shares the timestamps of an earlier one has
-// a timestamps_length of 0, followed by their distance before the block and their length.
+// header_length covers lists and entries. A list is row_count and timestamps_length, and several lists follow a 0 and their
+// number. An entry is (column_length<<list_bits | list)<<2 | sparse<<1 | has_gap, followed, if has_gap, by the number of
+// field indexes skipped. A sole list that shares the timestamps of an earlier block has a timestamps_length of 0, followed
+// by their distance before the block and their length.
 const (
 	entryHasGap      = 1
 	entrySparse      = 2
@@ -23,57 +24,23 @@ const (
 	wholeBlockBytes  = 12 << 10 // Up to this size, one read fetches a column set.
 )
 
-// columnSetBuilder assembles a column set. The caller appends columns to body.
-type columnSetBuilder struct {
-	entries, body, head []byte
-	fields              []row.FieldIndex // Of the columns.
-	columnStart         int
-	nextField           row.FieldIndex
-}
-
-func (b *columnSetBuilder) reset() {
-	b.entries = b.entries[:0]
-	b.body = b.body[:0]
-	b.fields = b.fields[:0]
-	b.columnStart = 0
-	b.nextField = 0
-}
-
-// endColumn records the bytes that were appended to body since the last call as the column of field.
-func (b *columnSetBuilder) endColumn(field row.FieldIndex, sparse bool) {
-	entry := uint64(len(b.body)-b.columnStart)<<entryFlagBits | toFlag(sparse)*entrySparse | toFlag(field != b.nextField)
-	b.entries = binary.AppendUvarint(b.entries, entry)
-	if field != b.nextField {
-		b.entries = binary.AppendUvarint(b.entries, uint64(field-b.nextField))
-	}
-	b.fields = append(b.fields, field)
-	b.columnStart = len(b.body)
-	b.nextField = field + 1
-}
-
-// writeTo writes the column set with either its own encoded timestamps or, if those are empty, the extent of shared ones.
-func (b *columnSetBuilder) writeTo(pages *pageWriter, rowCount int, timestamps []byte, shared Extent) (length int64) {
-	var buffer [4 * binary.MaxVarintLen64]byte
-	counts := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(rowCount)), uint64(len(timestamps)))
-	if len(timestamps) == 0 {
-		counts = binary.AppendUvarint(binary.AppendUvarint(counts, uint64(pages.offset-shared.Offset)), uint64(shared.Length))
-	}
-	b.head = binary.AppendUvarint(b.head[:0], uint64(len(counts)+len(b.entries)))
-	b.head = append(append(append(b.head, counts...), b.entries...), timestamps...)
-	return pages.write(b.head).Length + pages.write(b.body).Length
-}
-
 type columnEntry struct {
 	field  row.FieldIndex
 	sparse bool
+	list   uint8
 	end    int64 // The offset after the column.
+}
+
+// timestampList locates the timestamps of a group of columns.
+type timestampList struct {
+	Extent
+	rowCount int
 }
 
 // ColumnSet is the decoded header of a block.
 type ColumnSet struct {
-	rowCount      int
-	timestamps    Extent
-	isShared      bool // The timestamps belong to an earlier block.
+	lists         []timestampList
+	isShared      bool // The timestamps of the sole list belong to an earlier block.
 	columnsOffset int64
 	entries       []columnEntry
 	// prefetched holds the payload from prefetchOffset on; see Reader.Prefetch.
@@ -81,14 +48,24 @@ type ColumnSet struct {
 	prefetchOffset int64
 }
 
-// RowCount returns the number of a block's timestamps.
-func (s *ColumnSet) RowCount() int { return s.rowCount }
+// ListCount returns the number of the block's timestamp lists. A timestamp may be in several.
+func (s *ColumnSet) ListCount() int { return len(s.lists) }
+
+// FindList returns the timestamp list of the column that has the given index.
+func (s *ColumnSet) FindList(index int) int { return int(s.entries[index].list) }
+
+// RowCount returns the number of timestamps in a list.
+func (s *ColumnSet) RowCount(list int) int { return s.lists[list].rowCount }
 
 // EstimateDecodedBytes returns the memory that the header and its prefetched columns take.
-func (s *ColumnSet) EstimateDecodedBytes() int { return 256 + 16*len(s.entries) + len(s.prefetched) }
+func (s *ColumnSet) EstimateDecodedBytes() int {
+	return 256 + 24*len(s.lists) + 16*len(s.entries) + len(s.prefetched)
+}
 
 // SumCapacity returns the memory that its buffers hold.
-func (s *ColumnSet) SumCapacity() int { return 256 + 16*cap(s.entries) + cap(s.prefetched) }
+func (s *ColumnSet) SumCapacity() int {
+	return 256 + 24*cap(s.lists) + 16*cap(s.entries) + cap(s.prefetched)
+}
 
 // LocateFields returns the extent that spans the columns of the ascending fields, and the total length of those columns.
 func (s *ColumnSet) LocateFields(fields []row.FieldIndex) (span Extent, selectedBytes int64) {
@@ -158,32 +135,54 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 	}
 
 	parser = NewParser(encoded)
-	dst.rowCount = int(parser.Bounded(MaxBlockRows))
 	dst.prefetched = dst.prefetched[:0]
-	dst.timestamps = Extent{Offset: header.end(), Length: parser.Bounded(extent.Length)}
-	dst.columnsOffset = dst.timestamps.end()
-	dst.isShared = dst.rowCount > 0 && dst.timestamps.Length == 0
-	if dst.isShared {
-		distance := parser.Bounded(extent.Offset)
-		dst.timestamps = Extent{Offset: extent.Offset - distance, Length: parser.Bounded(distance)}
-	}
+	dst.parseLists(&parser, extent, header.end())
+	listBits := bits.Len(uint(len(dst.lists) - 1))
 	entries := dst.entries[:0]
 	end := dst.columnsOffset
 	for field := int64(0); parser.remaining() > 0 && end <= extent.end(); field++ {
 		if field > int64(lastField) {
 			dst.entries = entries
-			return nil
+			parser.offset = len(encoded)
+			return r.checkDecoding(parser.Finish("column set header"))
 		}
 		entry := parser.Uvarint()
 		if entry&entryHasGap != 0 {
 			field += parser.Bounded(row.MaxFieldIndex - field)
 		}
-		end += int64(entry >> entryFlagBits)
-		entries = append(entries, columnEntry{field: row.FieldIndex(field), sparse: entry&entrySparse != 0, end: end})
+		list := entry >> entryFlagBits & (1<<listBits - 1)
+		if list >= uint64(len(dst.lists)) {
+			parser.fail()
+		}
+		end += int64(entry >> entryFlagBits >> listBits)
+		entries = append(entries, columnEntry{field: row.FieldIndex(field), sparse: entry&entrySparse != 0, list: uint8(list), end: end})
 	}
 	dst.entries = entries
 	if end != extent.end() {
 		parser.fail()
 	}
 	return r.checkDecoding(parser.Finish("column set header"))
+}
+
+// parseLists decodes at least one list of the block at extent, whose timestamps start at offset.
+func (s *ColumnSet) parseLists(parser *Parser, extent Extent, offset int64) {
+	listCount := 1
+	if parser.remaining() > 0 && parser.data[parser.offset] == 0 {
+		parser.offset++
+		if listCount = int(parser.Bounded(maxTimestampLists)); listCount < 2 {
+			parser.fail()
+		}
+	}
+	s.lists = s.lists[:0]
+	for range max(1, listCount) {
+		rowCount := int(parser.Bounded(MaxBlockRows))
+		list := timestampList{Extent{Offset: offset, Length: parser.Bounded(extent.Length)}, rowCount}
+		s.lists, offset = append(s.lists, list), list.end()
+	}
+	s.columnsOffset = offset
+	s.isShared = listCount == 1 && s.lists[0].Length == 0
+	if s.isShared {
+		distance := parser.Bounded(extent.Offset)
+		s.lists[0].Extent = Extent{Offset: extent.Offset - distance, Length: parser.Bounded(distance)}
+	}
 }

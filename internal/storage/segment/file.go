@@ -22,6 +22,7 @@ const (
 	formatVersion        = 1
 	sharingFormatVersion = 2 // Some block refers to the timestamps of another.
 	rollupsFormatVersion = 3 // The info has the fields of Header.HasRollupState.
+	listsFormatVersion   = 4 // Some block has several timestamp lists.
 	tieringFormatVersion = 5 // The info has the fields of Info.HasTieringState.
 	trailerMagic         = "SLOGSEGM"
 	trailerBytes         = 8 + len(trailerMagic)

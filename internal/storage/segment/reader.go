@@ -27,6 +27,7 @@ type Decoder struct {
 	presence  decodedPresence
 	values    codec.Decoder
 	columnSet ColumnSet
+	lists     [maxTimestampLists]listCursor
 	series    []byte
 }
 
@@ -95,27 +96,29 @@ func (r *Reader) checkDecoding(err error) error {
 	return nil
 }
 
-// ReadTimestamps stores the timestamps of a block in dst's memory, and returns them.
-func (r *Reader) ReadTimestamps(dst []int64, block *ColumnSet) ([]int64, error) {
-	if block.isShared && block.timestamps == r.sharedExtent && block.rowCount == len(r.sharedTimestamps) {
+// ReadTimestamps stores the timestamps of one list of a block in dst's memory, and returns them.
+func (r *Reader) ReadTimestamps(dst []int64, block *ColumnSet, list int) ([]int64, error) {
+	extent, rowCount := block.lists[list].Extent, block.lists[list].rowCount
+	if block.isShared && extent == r.sharedExtent && rowCount == len(r.sharedTimestamps) && rowCount > 0 {
 		return append(dst[:0], r.sharedTimestamps...), nil
 	}
-	encoded, err := r.readTimestampBytes(block)
+	encoded, err := r.readTimestampBytes(block, list)
 	if err != nil {
 		return dst[:0], err
 	}
-	dst, err = r.decodeTimestamps(dst, encoded, block.rowCount)
+	dst, err = r.decodeTimestamps(dst, encoded, rowCount)
 	if block.isShared && !r.shared.useCache {
-		r.sharedExtent, r.sharedTimestamps = block.timestamps, append(r.sharedTimestamps[:0], dst...)
+		r.sharedExtent, r.sharedTimestamps = extent, append(r.sharedTimestamps[:0], dst...)
 	}
 	return dst, err
 }
 
-func (r *Reader) readTimestampBytes(block *ColumnSet) ([]byte, error) {
-	if block.isShared && !r.data.contains(block.timestamps) {
-		return r.shared.read(r.file, block.timestamps)
+func (r *Reader) readTimestampBytes(block *ColumnSet, list int) ([]byte, error) {
+	extent := block.lists[list].Extent
+	if block.isShared && !r.data.contains(extent) {
+		return r.shared.read(r.file, extent)
 	}
-	return r.data.read(r.file, block.timestamps)
+	return r.data.read(r.file, extent)
 }
 
 func (r *Reader) decodeTimestamps(dst []int64, encoded []byte, rowCount int) (_ []int64, err error) {
@@ -136,13 +139,14 @@ func (r *Reader) decodeTimestamps(dst []int64, encoded []byte, rowCount int) (_ 
 	return dst, nil
 }
 
-// ReadColumn replaces the contents of dst with the column of a block that has the given index.
+// ReadColumn replaces the contents of dst with the column of a block that has the given index. Its positions
+// refer to the timestamps of its list.
 func (r *Reader) ReadColumn(dst *Column, block *ColumnSet, index int) error {
 	encoded, err := r.readColumnBytes(block, index)
 	if err != nil {
 		return err
 	}
-	return r.decodeColumn(dst, encoded, block.entries[index], block.rowCount)
+	return r.decodeColumn(dst, encoded, block.entries[index], block.RowCount(block.FindList(index)))
 }
 
 func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, rowCount int) error {
@@ -195,7 +199,7 @@ func (r *Reader) decodePresence(dst []uint16, column []byte, rowCount int) (_ []
 	return positions, consumed, r.checkDecoding(err)
 }
 
-// ReadSeries decodes one field of the block at extent into column, and stores the block's timestamps in dst's
+// ReadSeries decodes one field of the block at extent into column, and stores the timestamps of its list in dst's
 // memory. It returns no timestamps if the block lacks the field. It caches the encoded timestamps and column,
 // so that a repeated query of one field across many sources does not make a system call for each.
 func (r *Reader) ReadSeries(dst []int64, column *Column, extent Extent, field row.FieldIndex) (_ []int64, err error) {
@@ -230,11 +234,12 @@ func (r *Reader) extractSeries(extent Extent, field row.FieldIndex) ([]byte, err
 	if !found {
 		return nil, nil
 	}
-	timestamps, err := r.readTimestampBytes(block)
+	list := block.FindList(index)
+	timestamps, err := r.readTimestampBytes(block, list)
 	if err != nil {
 		return nil, err
 	}
-	series := binary.AppendUvarint(r.decoder.series[:0], uint64(block.rowCount))
+	series := binary.AppendUvarint(r.decoder.series[:0], uint64(block.RowCount(list)))
 	series = AppendBytes(binary.AppendUvarint(series, toFlag(block.entries[index].sparse)), timestamps)
 	values, err := r.data.read(r.file, block.locateColumn(index))
 	series = append(series, values...)
@@ -283,7 +288,7 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	if err = r.ReadColumnSet(block, extent, math.MaxUint32); err != nil {
 		return err
 	}
-	dst.Timestamps, err = r.ReadTimestamps(dst.Timestamps, block)
+	lists, err := r.openLists(dst, block)
 	if err != nil {
 		return err
 	}
@@ -292,7 +297,13 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	for index, entry := range block.entries {
 		location := block.locateColumn(index)
 		column := dst.AddColumn(entry.field)
-		column.Encoded = EncodedValues{data: encoded[location.Offset-extent.Offset:][:location.Length], Count: block.rowCount}
+		column.Encoded = EncodedValues{data: encoded[location.Offset-extent.Offset:][:location.Length], Count: block.RowCount(int(entry.list))}
+		if lists != nil {
+			column.sharedSparse = lists[entry.list].rows
+			if index > 0 && entry.list != block.entries[index-1].list {
+				last = decodedPresence{}
+			}
+		}
 		if entry.sparse {
 			if err := r.openPresence(dst, column, &last); err != nil {
 				return err
@@ -312,13 +323,20 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	return nil
 }
 
-// openPresence moves the presence set out of the encoded bytes of a column of block. last is that of the previous one.
+// openPresence moves the presence set out of the encoded bytes of a column of block, which has the positions of its whole
+// list so far. last is the set of a previous column of that list.
 func (r *Reader) openPresence(block *Block, column *Column, last *decodedPresence) error {
 	encoded := column.Encoded.data
-	if rowCount := len(block.Timestamps); !last.isPrefixOf(encoded, rowCount) {
+	if rowCount := column.Encoded.Count; !last.isPrefixOf(encoded, rowCount) {
 		positions, consumed, err := r.decodePresence(block.positions, encoded, rowCount)
 		if err != nil {
 			return err
+		}
+		if listRows := column.sharedSparse; listRows != nil {
+			added := positions[len(block.positions):]
+			for i, position := range added {
+				added[i] = listRows[position]
+			}
 		}
 		*last = decodedPresence{encoded: encoded[:consumed], rowCount: rowCount, positions: positions[len(block.positions):]}
 		block.positions = positions

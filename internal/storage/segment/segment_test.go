@@ -150,6 +150,9 @@ func (c *contents) readSource(reader *Reader, entry SourceEntry) error {
 			return err
 		}
 		c.addBlock(entry.Source, &block)
+		if err := compareFieldReads(reader, entryOfBlock.Extent, &block); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -230,6 +233,7 @@ func FuzzSegment(f *testing.F) {
 	f.Add(stripChecksums(encoded))
 	encoded, _ = writeTestSegmentWith(f, &Writer{SharesTimestamps: true}, 4, 0)
 	f.Add(stripChecksums(encoded))
+	f.Add(stripChecksums(writeBlocks(f, true, codec.Fast, makeGoldenListsBlock())))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		fileSystem := memfs.New()
 		output, err := fileSystem.Create(testPath)

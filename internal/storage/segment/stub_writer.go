@@ -105,7 +105,7 @@ func (p *stubPlanner) copyBlock(extent Extent) error {
 	}
 	p.addCopy(extent)
 	if columns.isShared {
-		p.addCopy(columns.timestamps)
+		p.addCopy(columns.lists[0].Extent)
 	}
 	return nil
 }

@@ -17,11 +17,14 @@ import (
 type Writer struct {
 	// SharesTimestamps lets a block refer to the equal timestamps of an earlier one, which needs format version 2.
 	SharesTimestamps bool
+	// GroupsFields gives the fields of each sample period their own timestamp list, which needs format version 4 and so topology.Format6.
+	GroupsFields bool
 
 	info      Info
 	pages     pageWriter
 	encoder   codec.Encoder
 	block     columnSetBuilder
+	grouper   grouper
 	directory directoryWriter
 	batches   batchWriter
 	sampler   timeSampler
@@ -37,17 +40,14 @@ type Writer struct {
 	baseTick                 int64
 	lastBlocks, mergedBlocks []lastBlock
 
-	// The current block.
-	timestamps []int64
-	// The rows of the previous sparse column, and their encoding. Fields that are sampled together have the same.
-	previousPresent, present codec.Bitmap
-	encodedPresence          []byte
+	timestamps []int64 // Of the current block.
+	present    codec.Bitmap
 }
 
 type encodedTimestamps struct {
 	timestamps []int64
-	encoded    []byte
-	offset     int64 // Of the latest copy of encoded in the file.
+	encoded    []byte // Empty if no block has them as its sole list.
+	offset     int64  // Of the latest copy of encoded in the file.
 }
 
 // Result describes a finished segment.
@@ -105,26 +105,13 @@ func (w *Writer) WriteBlock(block *Block) {
 // It retains timestamps until EndBlock.
 func (w *Writer) BeginBlock(timestamps []int64) {
 	w.timestamps = timestamps
-	w.previousPresent = w.previousPresent[:0]
-	w.block.reset()
+	w.block.reset(len(timestamps))
 }
 
 // WriteColumn adds the non-empty values of a field that is greater than the block's previous one. They belong to the
 // rows in present, which is ignored if every row has a value.
 func (w *Writer) WriteColumn(field row.FieldIndex, values *codec.Column, present codec.Bitmap) {
-	set := &w.block
-	isSparse := values.Len() < len(w.timestamps)
-	switch start := len(set.body); {
-	case !isSparse:
-	case slices.Equal(present, w.previousPresent):
-		set.body = append(set.body, w.encodedPresence...)
-	default:
-		set.body = w.encoder.AppendPresence(set.body, present, values.Len(), len(w.timestamps))
-		w.previousPresent = append(w.previousPresent[:0], present...)
-		w.encodedPresence = set.body[start:]
-	}
-	set.body = w.encoder.AppendValues(set.body, values)
-	set.endColumn(field, isSparse)
+	w.block.addColumn(&w.encoder, field, values, present)
 	if w.entry.Source&ArchiveSource == 0 {
 		w.info.ReadingCount += int64(values.Len())
 	}
@@ -146,27 +133,34 @@ func (w *Writer) EndBlock() {
 	w.entry.Times = Union(w.entry.Times, times)
 	w.baseTick = toTick(times.Max)
 	w.sampler.add(w.timestamps, length)
-	w.recordLastBlocks(w.block.fields)
+	w.recordLastBlocks(w.block.columns)
 	w.blockCount++
 	w.timestamps = nil
 }
 
-// writeColumnSet writes the block, with a reference to the timestamps of an earlier one if that pays.
+// writeColumnSet writes the block, with several timestamp lists or a reference to the timestamps of an earlier block if that pays.
 // The sources of one device are neighbors, and often have the same timestamps.
 func (w *Writer) writeColumnSet() (length int64) {
 	// A reference costs a reader one more access, so it must save a good part of the block.
 	const minSharedBytes, maxCellsPerSharedByte = 8, 32
-	recent := &w.recentTimestamps[w.blockCount%len(w.recentTimestamps)]
-	rowCount := len(w.timestamps)
-	sharedBytes := len(recent.encoded)
-	if !bytes.Equal(viewAsBytes(recent.timestamps), viewAsBytes(w.timestamps)) {
-		recent.timestamps = append(recent.timestamps[:0], w.timestamps...)
-		recent.encoded = w.encoder.AppendTimestamps(recent.encoded[:0], w.timestamps)
-	} else if w.SharesTimestamps && sharedBytes >= minSharedBytes && sharedBytes*maxCellsPerSharedByte >= rowCount*len(w.block.fields) {
-		w.version = max(w.version, sharingFormatVersion)
-		return w.block.writeTo(&w.pages, rowCount, nil, Extent{Offset: recent.offset, Length: int64(sharedBytes)})
+	block, recent := &w.block, &w.recentTimestamps[w.blockCount%len(w.recentTimestamps)]
+	isRepeated := bytes.Equal(viewAsBytes(recent.timestamps), viewAsBytes(w.timestamps))
+	if !isRepeated {
+		recent.timestamps, recent.encoded = append(recent.timestamps[:0], w.timestamps...), recent.encoded[:0]
 	}
-	length = w.block.writeTo(&w.pages, rowCount, recent.encoded, Extent{})
+	if w.GroupsFields && block.canGroup() && w.grouper.assignLists(&w.encoder, block, w.timestamps, w.SharesTimestamps && isRepeated) {
+		w.version = max(w.version, listsFormatVersion)
+		block.finishColumns(&w.encoder, w.grouper.lists)
+		return block.writeListsTo(&w.pages, w.grouper.lists)
+	}
+	block.finishColumns(&w.encoder, nil)
+	if sharedBytes := len(recent.encoded); sharedBytes == 0 {
+		recent.encoded = w.encoder.AppendTimestamps(recent.encoded, w.timestamps)
+	} else if w.SharesTimestamps && sharedBytes >= minSharedBytes && sharedBytes*maxCellsPerSharedByte >= block.rowCount*len(block.columns) {
+		w.version = max(w.version, sharingFormatVersion)
+		return block.writeTo(&w.pages, nil, Extent{Offset: recent.offset, Length: int64(sharedBytes)})
+	}
+	length = block.writeTo(&w.pages, recent.encoded, Extent{})
 	recent.offset = w.pages.offset - int64(len(w.block.body)+len(recent.encoded))
 	return length
 }
@@ -176,10 +170,11 @@ func viewAsBytes(timestamps []int64) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(timestamps))), 8*len(timestamps))
 }
 
-func (w *Writer) recordLastBlocks(fields []row.FieldIndex) {
+func (w *Writer) recordLastBlocks(columns []pendingColumn) {
 	merged := w.mergedBlocks[:0]
 	previous := w.lastBlocks
-	for _, field := range fields {
+	for i := range columns {
+		field := columns[i].field
 		for ; len(previous) > 0 && previous[0].field <= field; previous = previous[1:] {
 			if previous[0].field < field {
 				merged = append(merged, previous[0])

@@ -32,7 +32,7 @@ func (s *Store) flushOldest() error {
 	defer func() { _ = s.versions.RemoveObsolete() }()
 	stored, err := s.versions.CreateSegment(s.shared.options.Now().Unix(), func(file vfs.File) (segment.Result, error) {
 		flusher := s.shared.flushWorkspaces.Get()
-		result, err := flusher.WriteSegment(file, table, s.catalog.Load(), s.shared.options.BlockRows)
+		result, err := flusher.WriteSegment(file, table, s.catalog.Load(), s.shared.options.BlockRows, s.shared.options.Format)
 		s.shared.flushWorkspaces.Put(flusher, flusher.SumCapacity())
 		s.shared.flushBytes.Add(result.Size)
 		return result, err

@@ -78,7 +78,7 @@ func (m *maintenance) initialize(s *Store) {
 	}
 	m.runner = merge.Runner{
 		Commit:     func(merged *manifest.Segment) error { return s.commitSegment(merged, nil) },
-		Workspaces: &shared.mergeWorkspaces, BlockRows: options.BlockRows, Memory: options.Memory, Now: options.Now,
+		Workspaces: &shared.mergeWorkspaces, BlockRows: options.BlockRows, Format: options.Format, Memory: options.Memory, Now: options.Now,
 		WrittenBytes: &shared.compactionBytes,
 	}
 	m.planner = rollups.Planner{

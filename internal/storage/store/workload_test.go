@@ -29,6 +29,8 @@ type workload struct {
 	sourceCount, fieldCount int
 	start, now, period      int64
 	maintenance             bool
+	// samplePeriods, if not empty, holds the number of periods between the readings of a field, by its index modulo the length.
+	samplePeriods []int64
 }
 
 func newWorkload(random *rand.Rand) *workload {
@@ -203,7 +205,7 @@ func (w *workload) makeBatch() testEntry {
 		}
 		var fields []row.NamedField
 		for field := range w.fieldCount {
-			if w.random.IntN(100) < fieldPercent {
+			if w.random.IntN(100) < fieldPercent && w.isSampled(field, timestamp) {
 				fields = append(fields, row.NamedField{Name: fmt.Sprint("f", field), Value: w.drawValue(field)})
 			}
 		}
@@ -223,6 +225,10 @@ func (w *workload) makeBatch() testEntry {
 		entry.batchKey = &header.Key
 	}
 	return entry
+}
+
+func (w *workload) isSampled(field int, timestamp int64) bool {
+	return len(w.samplePeriods) == 0 || (timestamp/w.period+int64(field%2))%w.samplePeriods[field%len(w.samplePeriods)] == 0
 }
 
 // appendTestRow appends a named row if it defines a name, and a numbered row otherwise.

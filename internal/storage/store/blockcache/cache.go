@@ -23,9 +23,9 @@ const (
 // blockHeader is the decoded header of a block, and what later fields will need of it.
 type blockHeader struct {
 	columns    segment.ColumnSet
-	timestamps []int64 // Empty until needed.
+	timestamps timestampLists
 
-	// The slow fields of a fast source take less memory decoded than the block's timestamps do. slowEnds[i]
+	// Slow fields that share the list of fast ones take less memory decoded than that list does. slowEnds[i]
 	// is the end of the readings of the selected field with the index firstSlowField+i.
 	firstSlowField int
 	slowEnds       []int
@@ -34,7 +34,36 @@ type blockHeader struct {
 }
 
 func (h *blockHeader) sumCapacity() int {
-	return h.columns.SumCapacity() + 8*(cap(h.timestamps)+cap(h.slowEnds)) + 17*cap(h.slowTimestamps) + cap(h.slowValues.Text)
+	return h.columns.SumCapacity() + h.timestamps.sumCapacity() + 8*cap(h.slowEnds) + 17*cap(h.slowTimestamps) + cap(h.slowValues.Text)
+}
+
+// timestampLists holds the timestamp lists of a block. Each is empty until it is needed.
+type timestampLists struct {
+	lists        [][]int64 // Those past the length keep their buffers for reuse.
+	decodedCount int       // The number of timestamps in lists.
+}
+
+func (t *timestampLists) reset() { t.lists, t.decodedCount = t.lists[:0], 0 }
+
+// loadList returns the timestamps of the list of the column that has the given index.
+func (t *timestampLists) loadList(reader *segment.Reader, columns *segment.ColumnSet, index int) (_ []int64, err error) {
+	list := columns.FindList(index)
+	for count := len(t.lists); count <= list; count++ {
+		t.lists = slices.Grow(t.lists, 1)[:count+1]
+		t.lists[count] = t.lists[count][:0]
+	}
+	if len(t.lists[list]) == 0 {
+		t.lists[list], err = reader.ReadTimestamps(t.lists[list], columns, list)
+		t.decodedCount += len(t.lists[list])
+	}
+	return t.lists[list], err
+}
+
+func (t *timestampLists) sumCapacity() (sizeBytes int) {
+	for _, list := range t.lists[:cap(t.lists)] {
+		sizeBytes += 8 * cap(list)
+	}
+	return sizeBytes
 }
 
 type headerKey struct {
@@ -104,7 +133,7 @@ func (c *Cache) load(reader *segment.Reader, extent segment.Extent, field row.Fi
 			header = c.storage[len(c.byKey)]
 		}
 	}
-	header.timestamps = header.timestamps[:0]
+	header.timestamps.reset()
 	header.slowEnds = header.slowEnds[:0]
 	if err := reader.ReadColumnSet(&header.columns, extent, c.fields[len(c.fields)-1]); err != nil || header == fallback {
 		return header, err

@@ -30,12 +30,13 @@ type Series struct {
 	header          blockHeader
 	column          segment.Column
 	slowValues      codec.Column // Aliases memory of a blockHeader.
+	listBuffer      []int64      // Holds the result of ReadSeries.
 	timestampBuffer []int64
 }
 
 // SumCapacity returns the bytes of memory that its buffers hold.
 func (s *Series) SumCapacity() int {
-	return s.header.sumCapacity() + 9*cap(s.column.Values.Bits) + cap(s.column.Values.Text)
+	return s.header.sumCapacity() + 8*cap(s.listBuffer) + 9*cap(s.column.Values.Bits) + cap(s.column.Values.Text)
 }
 
 // SetColumn takes the readings of column, given its block's timestamps. It removes the deleted ones from column.
@@ -53,9 +54,9 @@ func (s *Series) ReadBlock(cache *Cache, reader *segment.Reader, blocks []segmen
 	if cache.enabled || len(blocks) > 1 || blocks[index].Length > maxCachedBlockBytes {
 		return s.readColumn(cache, reader, blocks[index].Extent)
 	}
-	s.header.timestamps, err = reader.ReadSeries(s.header.timestamps, &s.column, blocks[index].Extent, s.Field)
-	if len(s.header.timestamps) > 0 && err == nil {
-		s.SetColumn(&s.column, s.header.timestamps)
+	s.listBuffer, err = reader.ReadSeries(s.listBuffer, &s.column, blocks[index].Extent, s.Field)
+	if len(s.listBuffer) > 0 && err == nil {
+		s.SetColumn(&s.column, s.listBuffer)
 	}
 	return err
 }
@@ -71,44 +72,44 @@ func (s *Series) readColumn(cache *Cache, reader *segment.Reader, extent segment
 		return nil
 	}
 	if header != &s.header && len(s.Deleted) == 0 {
-		if isServed, err := s.readSlowField(cache, reader, header); isServed || err != nil {
+		if isServed, err := s.readSlowField(cache, reader, header, header.columns.RowCount(header.columns.FindList(index))); isServed || err != nil {
 			return err
 		}
 	}
-	if len(header.timestamps) == 0 {
-		header.timestamps, err = reader.ReadTimestamps(header.timestamps, &header.columns)
-		if err != nil {
-			return err
-		}
-		if header != &s.header {
-			cache.sizeBytes += 8 * len(header.timestamps)
-		}
+	oldCount := header.timestamps.decodedCount
+	timestamps, err := header.timestamps.loadList(reader, &header.columns, index)
+	if err != nil {
+		return err
 	}
-	if start, end := segment.FindRows(header.timestamps, s.Times); start == end {
+	if header != &s.header {
+		cache.sizeBytes += 8 * (header.timestamps.decodedCount - oldCount)
+	}
+	if start, end := segment.FindRows(timestamps, s.Times); start == end {
 		return nil
 	}
 	err = reader.ReadColumn(&s.column, &header.columns, index)
 	if err == nil {
-		s.SetColumn(&s.column, header.timestamps)
+		s.SetColumn(&s.column, timestamps)
 	}
 	return err
 }
 
 // readSlowField serves the field from the header's slow fields, which it decodes if that is worthwhile.
-func (s *Series) readSlowField(cache *Cache, reader *segment.Reader, header *blockHeader) (isServed bool, err error) {
+// rowCount is the length of the field's timestamp list.
+func (s *Series) readSlowField(cache *Cache, reader *segment.Reader, header *blockHeader, rowCount int) (isServed bool, err error) {
 	fields := cache.fields
 	current, isSelected := slices.BinarySearch(fields, s.Field)
 	if !isSelected {
 		return false, nil
 	}
 	if len(header.slowEnds) == 0 {
-		if len(header.timestamps) > 0 {
+		if header.timestamps.decodedCount > 0 {
 			return false, nil
 		}
-		if _, selectedBytes := header.columns.LocateFields(fields[current:]); minRowsPerSlowByte*selectedBytes > int64(header.columns.RowCount()) {
+		if _, selectedBytes := header.columns.LocateFields(fields[current:]); minRowsPerSlowByte*selectedBytes > int64(rowCount) {
 			return false, nil
 		}
-		if isDecoded, err := s.decodeSlowFields(cache, reader, header, current); !isDecoded {
+		if isDecoded, err := s.decodeSlowFields(cache, reader, header, current, rowCount/2); !isDecoded {
 			return false, err
 		}
 	}
@@ -128,24 +129,25 @@ func (s *Series) readSlowField(cache *Cache, reader *segment.Reader, header *blo
 	return true, nil
 }
 
-// decodeSlowFields decodes the selected fields from the index first on, unless they have values for over half of the rows.
-func (s *Series) decodeSlowFields(cache *Cache, reader *segment.Reader, header *blockHeader, first int) (isDecoded bool, err error) {
-	s.header.timestamps, err = reader.ReadTimestamps(s.header.timestamps, &header.columns)
-	if err != nil {
-		return false, err
-	}
+// decodeSlowFields decodes the selected fields from the index first on, unless they have more than maxValues values.
+func (s *Series) decodeSlowFields(cache *Cache, reader *segment.Reader, header *blockHeader, first, maxValues int) (isDecoded bool, err error) {
+	s.header.timestamps.reset()
 	header.firstSlowField = first
 	header.slowTimestamps = header.slowTimestamps[:0]
 	header.slowValues.Reset()
 	for _, field := range cache.fields[first:] {
 		if index, found := header.columns.FindField(field); found {
-			err = reader.ReadColumn(&s.column, &header.columns, index)
-			if err != nil || len(header.slowTimestamps)+s.column.Values.Len() > len(s.header.timestamps)/2 {
-				header.slowEnds, header.timestamps = header.slowEnds[:0], append(header.timestamps, s.header.timestamps...)
-				cache.sizeBytes += 8 * len(header.timestamps)
+			timestamps, err := s.header.timestamps.loadList(reader, &header.columns, index)
+			if err == nil {
+				err = reader.ReadColumn(&s.column, &header.columns, index)
+			}
+			if err != nil || len(header.slowTimestamps)+s.column.Values.Len() > maxValues {
+				header.slowEnds = header.slowEnds[:0]
+				header.timestamps, s.header.timestamps = s.header.timestamps, header.timestamps
+				cache.sizeBytes += 8 * header.timestamps.decodedCount
 				return false, err
 			}
-			header.slowTimestamps = append(header.slowTimestamps, s.column.SelectTimestamps(s.header.timestamps, &s.timestampBuffer)...)
+			header.slowTimestamps = append(header.slowTimestamps, s.column.SelectTimestamps(timestamps, &s.timestampBuffer)...)
 			header.slowValues.AppendRange(&s.column.Values, 0, s.column.Values.Len())
 		}
 		header.slowEnds = append(header.slowEnds, len(header.slowTimestamps))

@@ -45,7 +45,7 @@ type Reader struct {
 	active, idle []*cursor
 	collector    collector
 
-	timestampColumns   segment.ColumnSet // The buffers of readTimestamps.
+	timestampColumns   segment.ColumnSet // The buffers of visitLists.
 	timestamps         []int64
 	lastCursor         cursor // The cursor of FindLastReading.
 	selectedBlockCount int    // The number of leading blocks that FindLastReading searches.

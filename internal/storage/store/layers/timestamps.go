@@ -19,28 +19,34 @@ func AddBuckets(set segment.TimeSet, timestamps []int64) segment.TimeSet {
 	return set
 }
 
-// readTimestamps returns the timestamps of a block of a segment's fragment. They are valid until the next call.
-func (r *Reader) readTimestamps(source *fragment, block segment.Extent) (_ []int64, err error) {
+// visitLists visits each timestamp list of a block of a segment's fragment. A list is valid during its visit.
+func (r *Reader) visitLists(source *fragment, block segment.Extent, visit func(timestamps []int64)) (err error) {
 	if err := source.reader.ReadColumnSet(&r.timestampColumns, block, 0); err != nil {
-		return nil, err
+		return err
 	}
-	r.timestamps, err = source.reader.ReadTimestamps(r.timestamps, &r.timestampColumns)
-	return r.timestamps, err
+	for list := range r.timestampColumns.ListCount() {
+		if r.timestamps, err = source.reader.ReadTimestamps(r.timestamps, &r.timestampColumns, list); err != nil {
+			return err
+		}
+		visit(r.timestamps)
+	}
+	return nil
 }
 
-// VisitTimestamps visits the timestamps within times of each block of the loaded fragments, which belong to segments.
+// VisitTimestamps visits the timestamps within times of each list of the loaded fragments, which belong to segments.
 func (r *Reader) VisitTimestamps(times row.TimeRange, visit func(timestamps []int64)) error {
 	for _, source := range r.fragments {
 		for _, block := range source.index.Blocks {
 			if !block.Times.Overlaps(times) {
 				continue
 			}
-			timestamps, err := r.readTimestamps(source, block.Extent)
+			err := r.visitLists(source, block.Extent, func(timestamps []int64) {
+				start, end := segment.FindRows(timestamps, times)
+				visit(timestamps[start:end])
+			})
 			if err != nil {
 				return err
 			}
-			start, end := segment.FindRows(timestamps, times)
-			visit(timestamps[start:end])
 		}
 	}
 	return nil
@@ -58,11 +64,9 @@ func (r *Reader) AddTouchedBuckets(set segment.TimeSet, days row.TimeRange) (seg
 			case uint64(block.Times.Max-block.Times.Min) <= maxUndecodedSpan:
 				set = set.Add(segment.Widen(block.Times, segment.TenMinutes))
 			default:
-				timestamps, err := r.readTimestamps(source, block.Extent)
-				if err != nil {
+				if err := r.visitLists(source, block.Extent, func(timestamps []int64) { set = AddBuckets(set, timestamps) }); err != nil {
 					return set, err
 				}
-				set = AddBuckets(set, timestamps)
 			}
 		}
 	}

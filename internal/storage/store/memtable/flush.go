@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -24,11 +25,12 @@ type Flusher struct {
 	batches    []segment.Batch
 }
 
-// WriteSegment writes a sealed table to file. names has at least the table's series.
-func (f *Flusher) WriteSegment(file vfs.File, table *Table, names *catalog.Catalog, blockRows int) (segment.Result, error) {
+// WriteSegment writes a sealed table to file. names has at least the table's series. The cluster can read format.
+func (f *Flusher) WriteSegment(file vfs.File, table *Table, names *catalog.Catalog, blockRows int, format *topology.ClusterFormat,
+) (segment.Result, error) {
 	writer, transposer, view := &f.writer, &f.transposer, table.View()
 	header := segment.Header{First: table.First, Last: table.Last, Floors: table.floors, PurgedFloors: segment.NoFloors, Directions: table.directions}
-	writer.SharesTimestamps = true
+	writer.SharesTimestamps, writer.GroupsFields = true, format.Allows(topology.Format6)
 	writer.Reset(file, header, codec.Fast)
 
 	var tombstones []*segment.Tombstone

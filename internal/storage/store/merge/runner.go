@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -27,7 +28,8 @@ type Runner struct {
 	// Commit adds a synced segment to the store, which drops the segments that it covers.
 	Commit     func(*manifest.Segment) error
 	Workspaces WorkspacePool
-	BlockRows  int // The greatest number of timestamps in a block.
+	BlockRows  int                     // The greatest number of timestamps in a block.
+	Format     *topology.ClusterFormat // Limits the segment version.
 	Memory     *memory.Budget
 	Now        func() time.Time
 	// WrittenBytes counts the bytes of the merged segments.
@@ -187,7 +189,7 @@ func (j *job) write(ctx context.Context, file vfs.File, header segment.Header, t
 	}
 
 	writer := &workspace.writer
-	writer.SharesTimestamps = true
+	writer.SharesTimestamps, writer.GroupsFields = true, j.runner.Format.Allows(topology.Format6)
 	writer.Reset(file, header, j.effort)
 	if err := j.writeSources(ctx, workspace, streams); err != nil {
 		return segment.Result{}, err // The workspace is in an intermediate state, and is not reused.

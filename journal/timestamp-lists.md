@@ -1,0 +1,37 @@
+# A timestamp list per sample period
+
+## Problem
+
+A block had one timestamp list. A turbine with several sample periods therefore repeated their interleaving in the presence set of every field:
+0.139 of the 0.969 bytes of a `fleet` reading, for 0.010 of entropy. A trial that took the groups from the generator gave 0.836.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| One list, and one presence set per group that its fields refine | Not built. By estimate 0.85 bytes, and a slow field would still decode the timestamps of the fast ones |
+| A block per group | Not built. The blocks of a source would overlap in time, which the index and every reader exclude |
+| Groups from the rows' field sets at the flush, which merges inherit | Not built. A flushed block has four rows of a slow field, and a wrong group would stay for good |
+| **Several lists in a block, inferred by the writer from the presence bitmaps** | Chosen. Flushes and merges share it, and the result depends only on the block |
+
+The writer encodes values at once and defers presence sets. The column with the most values starts a group. Another joins if that adds at most one *run* of absent rows per four of its values.
+An outage is one run, whereas a slower period is one run per value. Two additions count the runs of 64 rows.
+
+A group gets a list if the presence sets that it saves exceed the timestamps that it duplicates. The remaining columns share one list. Both sides are measured with the real encoder, and a block that would not shrink keeps the old layout.
+That layout is the case of one list, so one reader serves versions 1 to 4.
+
+## Result
+
+`BenchmarkWriteStages`, 17 memtables, in bytes per reading:
+
+| | Flushed | First merge | Dense |
+|---|---|---|---|
+| `fleet` | 1.314 to 1.120 | 1.098 to 0.936 | 1.018 to 0.890 |
+
+`tidy` and `narrow` have no sparse column, and their files are unchanged.
+
+## What failed
+
+- Crediting each column with the whole presence set of its group made 8 of 300 random patterns 5 to 14% larger. A column that lacks a fifth of its values still needs a set. The estimate now counts half,
+  and the longer entries. No pattern grows by more than 2%, except for one extra copy of the timestamps where later sources share them.
+- Wrong guess: that the format alone would make merges faster. The merger still worked on the union of the lists, which it now had to compute: 9.6 ns before, 10.2 to 11.1 after.
