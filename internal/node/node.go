@@ -31,6 +31,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/engine"
 	"github.com/juniper-grid/sensorlog/internal/replication/transport"
 	"github.com/juniper-grid/sensorlog/internal/replication/wal"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
@@ -79,6 +80,7 @@ type Node struct {
 	Backups   *backup.Source
 
 	config    Config
+	disk      *diskspace.Allocator
 	transport *transport.Transport
 	witness   *wal.FileWitness
 	closers   []io.Closer
@@ -90,7 +92,7 @@ type Node struct {
 
 // Open locks the data directory, checks its identity, and listens on the peer address.
 func Open(config Config) (_ *Node, err error) {
-	n := &Node{config: config, Registry: prometheus.NewRegistry()}
+	n := &Node{config: config, Registry: prometheus.NewRegistry(), disk: diskspace.NewAllocator(vfs.OS, config.DataDirectory)}
 	defer func() {
 		if err != nil {
 			n.Close()
@@ -116,7 +118,7 @@ func Open(config Config) (_ *Node, err error) {
 	origin := config.Restore.describeOrigin()
 	n.Agent, err = metadata.NewAgent(metadata.Config{
 		Self: self, Seeds: config.Seeds, HealDelay: config.HealDelay,
-		FS: vfs.OS, Directory: config.DataDirectory, Transport: n.transport, Registerer: n.Registry, Logger: config.Logger,
+		FS: n.disk.FS(), Directory: config.DataDirectory, Transport: n.transport, Registerer: n.Registry, Logger: config.Logger,
 		Cluster: membership.Config{
 			ShardCount: config.ShardCount, ShardKey: config.ShardKey, LocalityKey: config.LocalityKey,
 			Origin: origin, CreationDelay: membership.DefaultCreationDelay,
@@ -173,7 +175,7 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	n.Engine, err = engine.Start(engine.Config{
 		ReadPlacement: n.Agent.Syncer.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
-		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
+		Node: id, Disk: n.disk, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.Member.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm,
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id), HasCompleteOmissions: clusterMap.HasCompleteOmissions,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
@@ -206,7 +208,7 @@ func (n *Node) Start(ctx context.Context) error {
 	})
 	n.Retention = retention.NewService(retention.Config{
 		Cluster: n.Agent.Records(), Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
-		Format: n.Agent.Format(), ReadUptime: wal.ReadUptime, FS: vfs.OS, ClockPath: filepath.Join(config.DataDirectory, "retention-clock"),
+		Format: n.Agent.Format(), ReadUptime: wal.ReadUptime, FS: n.disk.FS(), ClockPath: filepath.Join(config.DataDirectory, "retention-clock"),
 	})
 	n.Agent.AttachRetention(n.Retention.GetProblem)
 	n.Backups = backup.NewSource(n.Engine, n.transport, config.Memory)

@@ -163,7 +163,7 @@ func (s *simulation) degradeDisk(n *node, duration time.Duration) {
 	switch s.random.IntN(4) {
 	case 0:
 		s.record("full disk", n.id, duration)
-		n.disk.SetCapacity(n.disk.UsedBytes() + s.random.Int64N(s.settings.sealBytes))
+		n.disk.SetCapacity(n.disk.UsedBytes() + s.random.Int64N(s.settings.sealBytes+3*s.settings.controlBytes))
 		s.schedule(duration, func() { n.disk.SetCapacity(-1) })
 	case 1, 2:
 		// Errors in few kinds of operation let a job get far before it fails.

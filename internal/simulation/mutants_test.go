@@ -2,6 +2,15 @@ package simulation
 
 // mutants each remove one rule. docs/simulation.md says how to run them.
 var mutants = []mutant{
+	{"jobs leave no disk reserve", "simulation.TestCommandsFreeDisksThatWritesHaveFilled", false, []substitution{
+		{"sys/diskspace/allocator.go", "addedBytes > a.spare[r.priority]", "false"},
+	}},
+	{"exhausted follower receives batches", "simulation.TestCommandsFreeDisksThatWritesHaveFilled", false, []substitution{
+		{"replication/consensus/disk_reserve.go", "disk.isPaused = level == DiskExhausted &&", "disk.isPaused = false &&"},
+	}},
+	{"full replica fetches no smaller segment", "simulation.TestCommandsFreeDisksThatWritesHaveFilled", false, []substitution{
+		{"storage/store/download_space.go", "for range maxShrinkProbes {", "for range 0 {"},
+	}},
 	{"uncommitted entries are compacted", "replication/consensus.TestCompactionStopsAtTheCommitIndex", true, []substitution{
 		{"replication/consensus/replica.go", "r.applied >= min(r.commit, r.log.synced)", "r.applied >= r.log.synced"},
 	}},

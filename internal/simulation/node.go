@@ -114,7 +114,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		Node: n.id, FS: n.disk, Directory: "/data", Witness: (*processWitness)(p), Machine: n.machine,
 		Placement: n.view.placement, FoundingReplicas: founding, IsFoundingOver: n.hasLostData,
 		CatchUp: s.settings.catchUp, EntryRetentionBytes: 8 * s.settings.sealBytes, SeriesLimitPerShard: s.settings.seriesLimit,
-		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, WorkerCount: 2, MaxBatchDelay: p.batchDelay,
+		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, ControlBytes: s.settings.controlBytes, WorkerCount: 2, MaxBatchDelay: p.batchDelay,
 		TransferBytesPerSecond: pick[int64](s, 0, 8<<10, 64<<10),
 		ObserveEntry: func(shard topology.ShardID, index topology.LogIndex, entry *consensus.Entry) {
 			if s.observer != nil {
@@ -126,7 +126,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		WAL: wal.Options{FileBytes: 2 * s.settings.sealBytes, BlockBytes: 64, MaxSpareFiles: pick(s, 1, 8)},
 		// Replicas merge differently, so the same indexes have different shapes.
 		Shared: store.NewShared(store.SharedOptions{
-			Layout: s.settings.layout, Memory: budget,
+			Layout: s.settings.layout, Memory: budget, Disk: p.space,
 			CacheBytes: pick[int64](s, 1, 1<<20), MaxOpenFiles: pick(s, 0, 0, 2), MinRollupRows: pick(s, 0, 1),
 			MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: cmp.Or(s.settings.unmergedSegments, pick(s, -1, 1, 2)), BlockRows: pick(s, 4, 64),
 			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now * time.Duration(s.settings.clockRate)) },

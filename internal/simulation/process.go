@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -20,6 +21,7 @@ type process struct {
 	disk   *memfs.FS
 	host   *replica.Host
 	shared *store.Shared // That of host.
+	space  *diskspace.Allocator
 	// tick is the input that advances the Host's clock, at a rate that differs between processes.
 	tick func()
 	// batchDelay, unless zero, lets the Host's scheduler time the outputs, by a clock that is clockOffset ahead of the simulation's.
@@ -46,17 +48,32 @@ func newProcess(n *node) *process {
 	if n.caches == nil || !n.s.settings.keepsCaches {
 		n.caches = make([]sourceCache, len(n.s.shards))
 	}
-	p := &process{node: n, disk: n.disk, caches: n.caches}
+	p := &process{node: n, disk: n.disk, caches: n.caches, space: diskspace.NewAllocator(n.disk, "/data")}
 	if len(n.s.settings.faultWeights) > 0 && n.s.chance(0.5) { // Scripted scenarios have no weights.
 		p.batchDelay = pick(n.s, 5*time.Millisecond, 25*time.Millisecond, 25*time.Millisecond, 200*time.Millisecond)
 		p.clockOffset = time.Hour + n.s.delay(pick(n.s, time.Millisecond, time.Second))
 	}
 	interval := replica.TickInterval * time.Duration(pick(n.s, 8, 10, 10, 10, 13)) / 10
 	p.tick = func() {
+		p.measureDisk()
 		p.host.Tick()
 		p.deliver(interval, p.tick)
 	}
 	return p
+}
+
+// measureDisk does what the engine does, except for the ballast, whose lock a suspended job would hold.
+func (p *process) measureDisk() {
+	s := p.node.s
+	if s.settings.controlBytes == 0 {
+		return
+	}
+	p.space.SetDemand(p.host.ComputeDiskDemand())
+	spare := p.space.Measure()
+	p.host.RecordSpareBytes(spare)
+	if spare[diskspace.Backlog] < 0 {
+		s.counts["tick on an exhausted disk"]++
+	}
 }
 
 func (p *process) isRunning() bool { return p.node.process == p }

@@ -95,6 +95,8 @@ type settings struct {
 	hasCorruption               bool
 	hasMoves, hasStaleWitnesses bool
 	hasForcedRecovery           bool
+	// controlBytes, unless zero, makes each process keep a disk reserve; see replica.HostOptions.ControlBytes.
+	controlBytes int64
 	// keepsCaches lets the cached source IDs outlive a process, like those of a running client.
 	keepsCaches bool
 }
@@ -168,6 +170,7 @@ func (s *simulation) drawSettings() {
 		clockRate:     pick(s, 1, 1, 1, 200),
 		hasCorruption: s.chance(0.25),
 	}
+	s.settings.controlBytes = pick(s, 0, 2*s.settings.sealBytes)
 	s.settings.hasMoves = s.settings.nodeCount > 3
 	s.settings.hasStaleWitnesses = s.chance(0.5)
 	s.settings.hasForcedRecovery = s.settings.shardCount == 1 && !s.settings.hasCorruption && s.chance(0.2)

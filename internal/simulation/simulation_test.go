@@ -23,7 +23,7 @@ var (
 // rarePaths must each occur in the default set of seeds.
 var rarePaths = []string{
 	"install", "merge", "repair", "rollup file written", "final rollups received", "duplicate recognized", "batch ID disk lookup", "proposal resent", "replica moved",
-	"WAL append failed", "crash inside a disk operation", "old disk", "empty disk", "power loss of all nodes",
+	"WAL append failed", "tick on an exhausted disk", "crash inside a disk operation", "old disk", "empty disk", "power loss of all nodes",
 	"write rejected", "write outcome unknown", "read refused while recovering", "read refused for corruption",
 	"deletion applied", "dropped series refused", "retention applied", "leader read", "follower read", "peer read on a leader", "peer read on a follower", "peer read through frames",
 	"stale witness", "witness lost without power loss", "vouch", "vouch refused", "shutdown with a dead peer", "forced recovery", "write exposed to a forced recovery",

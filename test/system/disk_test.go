@@ -1,7 +1,6 @@
 package system
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -14,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 	"github.com/juniper-grid/sensorlog/test/load"
 )
 
@@ -167,35 +166,35 @@ func TestSingleNodeRestartedOnAFullDiskServesLeaderReads(t *testing.T) {
 }
 
 // After a reboot the replicas need a read of the cluster map, and no controller can start without a write.
-func TestKnownIssueSingleNodeRebootedOnAFullDiskRefusesReads(t *testing.T) {
+func TestSingleNodeRebootedOnAFullDiskServesReads(t *testing.T) {
 	runInParallel(t)
 	cluster := startSingleNodeOnSmallDisk(t)
 	node := cluster.Nodes[0]
 	restartOnFullDisk(t, cluster, 1, node.PowerOff)
-	waitForStatusText(cluster, node, "write-ahead log")
-	err := checkFleetValue(node, false, 1)
-	for deadline := time.Now().Add(5 * time.Second); err != nil && time.Now().Before(deadline); err = checkFleetValue(node, false, 1) {
-		time.Sleep(200 * time.Millisecond)
-	}
-	knownissue.ExpectFailure(t, err)
+	cluster.WaitUntil("the node serves leader reads", func() error { return checkFleetValue(node, false, 1) })
 }
 
-// startSingleNodeWithFullDisk returns a node that has data and refuses writes, and a function that frees its disk.
+// startSingleNodeWithFullDisk returns a node that has data and can write nothing, and a function that frees its disk.
 func startSingleNodeWithFullDisk(t *testing.T) (cluster *harness.Cluster, free func()) {
 	cluster = startSingleNodeOnSmallDisk(t)
 	node := cluster.Nodes[0]
 	writeUntilAcknowledged(cluster, node, "first", formatFleetLines(1))
+	// The node cannot open a directory as its ballast, and so has none, as on a file system that cannot allocate one.
+	node.Stop()
+	ballastPath := filepath.Join(node.DataDirectory, diskspace.BallastName)
+	requireNoError(t, errors.Join(os.Remove(ballastPath), os.Mkdir(ballastPath, 0o700)))
+	node.Start()
+	writeUntilAcknowledged(cluster, node, "second", formatFleetLines(1))
 	free = fillDisk(t, node)
 	cluster.WaitUntil("the write-ahead log is full", func() error {
-		client.Write(node.URL, apiclient.WriteRequest{Body: bytes.Repeat([]byte(formatFleetLines(2)), 1000)})
+		// Unlike a batch, a deletion is not refused at the disk reserve.
+		_, _ = node.Run("delete", `{turbine="t1"}`, "--confirm")
 		status, err := node.Get("/api/v1/cluster")
 		if !strings.Contains(status, "write-ahead log") {
 			return fmt.Errorf("the status is %s with error %w", status, err)
 		}
 		return nil
 	})
-	// Every shard then has an entry that it cannot apply.
-	client.Write(node.URL, apiclient.WriteRequest{Body: []byte(formatFleetLines(2))})
 	return cluster, free
 }
 
@@ -223,18 +222,22 @@ func TestCommandsOnAFullDiskNameTheRemedy(t *testing.T) {
 	}
 }
 
-// writeUntilDiskReserve writes incompressible readings of the year 2023 until node refuses a batch.
+// formatNoise returns incompressible readings of the year 2023.
+func formatNoise(random *rand.Rand) (body []byte) {
+	for line := range 200 {
+		body = fmt.Appendf(body, "noise,site=test,turbine=t%d ", line%4)
+		for field := range 25 {
+			body = fmt.Appendf(body, "v%d=%di,", field, random.Int64())
+		}
+		body = fmt.Appendf(body[:len(body)-1], " %d\n", 1700000000e9+random.Int64N(int64(time.Hour)))
+	}
+	return body
+}
+
+// writeUntilDiskReserve writes until node refuses a batch.
 func writeUntilDiskReserve(t *testing.T, node *harness.Node, random *rand.Rand) {
 	for {
-		var body []byte
-		for line := range 200 {
-			body = fmt.Appendf(body, "noise,site=test,turbine=t%d ", line%4)
-			for field := range 25 {
-				body = fmt.Appendf(body, "v%d=%di,", field, random.Int64())
-			}
-			body = fmt.Appendf(body[:len(body)-1], " %d\n", 1700000000e9+random.Int64N(int64(time.Hour)))
-		}
-		result := client.Write(node.URL, apiclient.WriteRequest{Body: body})
+		result := client.Write(node.URL, apiclient.WriteRequest{Body: formatNoise(random)})
 		if result.Status == http.StatusServiceUnavailable && strings.Contains(result.Message, "reserved for deletions") {
 			return
 		}
@@ -292,10 +295,17 @@ func TestRemovalsFreeADiskThatWritesHaveFilled(t *testing.T) {
 	}
 }
 
-// The disk reserve is only free space, which another program can take.
-func TestKnownIssueDeletionNeedsFreeDiskSpace(t *testing.T) {
+func TestDeletionFreesADiskThatAnotherProgramHasFilled(t *testing.T) {
 	runInParallel(t)
-	cluster, _ := startSingleNodeWithFullDisk(t)
-	_, err := cluster.Nodes[0].Run("delete", `{turbine="t0"}`, "--confirm")
-	knownissue.ExpectFailure(t, err)
+	cluster := startSingleNodeOnSmallDisk(t)
+	node := cluster.Nodes[0]
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range 100 {
+		writeUntilAcknowledged(cluster, node, fmt.Sprint(index), string(formatNoise(random)))
+	}
+	fillDisk(t, node)
+	writeUntilDiskReserve(t, node, random)
+	_, err := node.Run("delete", `{_measurement="noise"}`, "--confirm")
+	requireNoError(t, err)
+	writeUntilAcknowledged(cluster, node, "last", formatFleetLines(1))
 }

@@ -1,27 +1,85 @@
 package consensus
 
-// diskLowMark is the Position.Term in the heartbeat response of a follower with Config.IsDiskLow.
-const diskLowMark = 1
+import (
+	"slices"
 
-// NeedsDiskReserve reports whether this replica leads, and cannot commit without a voter whose Config.IsDiskLow is set.
-// The protocol does not depend on it.
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+)
+
+// DiskLevel says how much of its disk reserve a node has left. A heartbeat response has it in Position.Term.
+// It only decides what a leader appends and when it sends that, so the protocol's safety does not depend on it.
+type DiskLevel uint8
+
+const (
+	// DiskAmple means that the node has room for new batches.
+	DiskAmple DiskLevel = iota
+	// DiskLow means that the node follows its leaders, but no new batch may depend on it.
+	DiskLow
+	// DiskExhausted means that further batches would take the space that a deletion needs. It requires topology.Format6.
+	DiskExhausted
+)
+
+// NeedsDiskReserve reports whether this replica leads, and a new batch would depend on a voter whose disk is low.
 func (r *Replica) NeedsDiskReserve() bool {
 	if r.role != Leader {
 		return false
 	}
 	membership := r.Membership()
 	lowCount, usableCount := 0, 1
-	if r.config.IsDiskLow {
+	switch r.config.DiskLevel {
+	case DiskLow:
 		lowCount, usableCount = 1, 0
+	case DiskExhausted:
+		return true
 	}
 	for _, follower := range r.leadership.followers {
 		switch {
 		case !membership.IsVoter(follower.id) || !r.isActive(follower) || follower.isRecovering:
-		case follower.isDiskLow:
+		case follower.disk.level != DiskAmple:
 			lowCount++
-		case !follower.declinesTransfer || follower.isOnlySlow:
+		case follower.state < stateSealing && (!follower.declinesTransfer || follower.isOnlySlow):
 			usableCount++
 		}
 	}
 	return lowCount > 0 && usableCount < membership.majority()
+}
+
+// followerDisk is a leader's knowledge of one follower's disk.
+type followerDisk struct {
+	level DiskLevel
+	// isPaused withholds batches, and the entries after them.
+	isPaused bool
+	// The leader has had uncommitted entries and this commit index since waitTick.
+	commit   topology.LogIndex
+	waitTick uint64
+}
+
+// recordDiskLevel pauses an exhausted follower, unless commits have stopped without it. A follower that dropped entries by
+// itself would block the elections and the deletion behind them. Of several such followers, the most advanced resumes first.
+func (r *Replica) recordDiskLevel(p *progress, level DiskLevel) {
+	disk := &p.disk
+	if disk.level != DiskExhausted || disk.commit != r.commit || r.commit == r.log.lastIndex() {
+		disk.commit, disk.waitTick = r.commit, r.now
+	}
+	disk.level = level
+	timeoutTicks := r.config.ElectionTicks / 2
+	if level == DiskExhausted && slices.ContainsFunc(r.leadership.followers, func(other *progress) bool { return other.match > p.match }) {
+		timeoutTicks *= 2
+	}
+	disk.isPaused = level == DiskExhausted && (r.now-disk.waitTick < timeoutTicks || !r.Membership().IsVoter(p.id))
+}
+
+// isWithheld reports whether the entry at index must not be sent to p.
+func (r *Replica) isWithheld(p *progress, index topology.LogIndex) bool {
+	return p.disk.isPaused && r.config.IsBatch(&r.log.slice(index-1, index)[0])
+}
+
+// findLastSendable returns the index before the first unsent entry that is withheld from p, or the last index.
+func (r *Replica) findLastSendable(p *progress) topology.LogIndex {
+	for index := p.next; p.disk.isPaused && index <= r.log.lastIndex(); index++ {
+		if r.isWithheld(p, index) {
+			return index - 1
+		}
+	}
+	return r.log.lastIndex()
 }

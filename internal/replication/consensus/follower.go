@@ -64,8 +64,9 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 				response.Position.Index = declinesAsSlow
 			}
 		}
-		if r.config.IsDiskLow {
-			response.Position.Term = diskLowMark
+		response.Position.Term = topology.Term(r.config.DiskLevel)
+		if r.config.DiskLevel != DiskAmple && response.Position.Index == 0 {
+			response.Position.Index = declinesAsSlow
 		}
 		r.send(response)
 	case MessageSegmentOffer:

@@ -41,7 +41,7 @@ type progress struct {
 	epoch                                      uint64
 	readRound                                  uint64
 	isRecovering, declinesTransfer, isOnlySlow bool
-	isDiskLow                                  bool
+	disk                                       followerDisk
 	// isAfterSeal means that the offered segments end with one that was sealed for this follower.
 	isAfterSeal bool
 	// The remaining fields are tick numbers.
@@ -143,7 +143,7 @@ func (r *Replica) isReadConfirmer(p *progress) bool {
 }
 
 func (r *Replica) hasUnsentEntries(p *progress) bool {
-	return p.state == stateStreaming && p.next > r.log.base.Index && p.next <= r.log.lastIndex()
+	return p.state == stateStreaming && p.next > r.log.base.Index && p.next <= r.log.lastIndex() && !r.isWithheld(p, p.next)
 }
 
 func (r *Replica) buildCommitNotice(p *progress) Position {
@@ -156,7 +156,7 @@ func (r *Replica) buildCommitNotice(p *progress) Position {
 // sendEntries fills the follower's window. One entry may exceed it.
 func (r *Replica) sendEntries(p *progress) {
 	previous := p.next - 1
-	last := r.log.lastIndex()
+	last := r.findLastSendable(p)
 	acknowledged := p.match
 	if acknowledged == 0 { // Nothing is confirmed in this term, and nothing before it is in flight.
 		acknowledged = min(previous, r.leadership.firstIndex-1)
@@ -203,7 +203,7 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 		p.isRecovering = m.Flag
 		p.declinesTransfer = m.Position.Index != 0
 		p.isOnlySlow = m.Position.Index == declinesAsSlow
-		p.isDiskLow = m.Position.Term == diskLowMark
+		r.recordDiskLevel(p, DiskLevel(min(m.Position.Term, topology.Term(DiskExhausted))))
 		if isPeriodic {
 			r.chooseCatchUp(p)
 			r.resendLostAppends(p)

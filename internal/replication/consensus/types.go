@@ -109,8 +109,10 @@ type Config struct {
 	DeclinesTransfers bool
 	// IsOnlySlow adds that its disk works, so that it is a better leader than one whose disk does not.
 	IsOnlySlow bool
-	// IsDiskLow tells leaders that this node has less free space than it reserves for deletions.
-	IsDiskLow bool
+	// DiskLevel tells leaders how much of its disk reserve this node has left.
+	DiskLevel DiskLevel
+	// IsBatch reports whether an entry holds readings. It is called only for a follower with DiskExhausted.
+	IsBatch func(*Entry) bool
 	// RestoredTerm is the term of the entries that a backup has supplied, or zero. No election takes place in it.
 	RestoredTerm topology.Term
 	// Machine identifies the machine that the process runs on.

@@ -10,17 +10,19 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
-const (
-	lowFreeBytes  = minDiskReserveBytes / 2
-	highFreeBytes = 4 * minDiskReserveBytes
+var (
+	ampleDisk     = diskspace.SpareBytes{}
+	lowDisk       = diskspace.SpareBytes{diskspace.Batch: -1}
+	exhaustedDisk = diskspace.SpareBytes{diskspace.Batch: -2, diskspace.Backlog: -1}
 )
 
-func (m *hostMesh) recordFreeBytes(freeBytes int64, nodes ...topology.NodeID) {
+func (m *hostMesh) recordSpareBytes(spare diskspace.SpareBytes, nodes ...topology.NodeID) {
 	for _, node := range nodes {
-		m.nodes[node].RecordFreeBytes(freeBytes)
+		m.nodes[node].RecordSpareBytes(spare)
 	}
 	m.runTicks(2 * HeartbeatTicks)
 }
@@ -41,9 +43,9 @@ func TestMajorityAtTheDiskReserveRefusesOnlyBatches(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newHostMesh(t)
-			m.recordFreeBytes(lowFreeBytes, nodes[0])
+			m.recordSpareBytes(lowDisk, nodes[0])
 			m.awaitCommit(m.startWrite(remoteShard), HeartbeatTicks)
-			m.recordFreeBytes(lowFreeBytes, nodes[1])
+			m.recordSpareBytes(lowDisk, nodes[1])
 			m.requireDiskReserveRefusal()
 			m.requireReadableLeader(remoteShard)
 			for _, command := range [][]byte{encodeTestDeletion(t, row.AllTime), store.EncodeRetention(-segment.Day, -segment.Day)} {
@@ -53,7 +55,7 @@ func TestMajorityAtTheDiskReserveRefusesOnlyBatches(t *testing.T) {
 					t.Fatalf("command %x has outcome %d with reason %q, expected %d", command, part.Outcome, part.Reason, Committed)
 				}
 			}
-			m.recordFreeBytes(highFreeBytes, nodes[0])
+			m.recordSpareBytes(ampleDisk, nodes[0])
 			m.awaitCommit(m.startWrite(remoteShard), HeartbeatTicks)
 		})
 	}
@@ -69,23 +71,48 @@ func TestDiskReserveIsKeptBesideAFailedVoter(t *testing.T) {
 			m := newHostMesh(t)
 			injectFault(m)
 			m.awaitCommit(m.startWrite(remoteShard), 2*ElectionTicks)
-			m.recordFreeBytes(lowFreeBytes, leaderNode+1)
+			m.recordSpareBytes(lowDisk, leaderNode+1)
 			m.requireDiskReserveRefusal()
 		})
 	}
 }
 
-func TestDiskReserveEndsOnlyAfterPersistentExhaustion(t *testing.T) {
+func TestExhaustedFollowerReceivesNoBatchUnlessCommitsNeedIt(t *testing.T) {
 	m := newHostMesh(t)
-	nodes := []topology.NodeID{leaderNode - 1, leaderNode, leaderNode + 1}
-	m.recordFreeBytes(0, nodes...)
+	full := m.nodes[leaderNode+1].groups.find(remoteShard).core
+	requireLag := func(expected bool) {
+		t.Helper()
+		m.runTicks(3 * ElectionTicks)
+		if leaderIndex := m.nodes[leaderNode].groups.find(remoteShard).core.LastIndex(); full.LastIndex() < leaderIndex != expected {
+			t.Fatalf("the follower has index %d and the leader %d, expected a lag: %t", full.LastIndex(), leaderIndex, expected)
+		}
+	}
+	m.recordSpareBytes(exhaustedDisk, leaderNode+1)
+	m.requireCommandOutcome(encodeTestDeletion(t, row.AllTime), Committed)
+	requireLag(false)
 	m.awaitCommit(m.startWrite(remoteShard), HeartbeatTicks)
-	m.recordFreeBytes(lowFreeBytes, nodes...)
-	m.recordFreeBytes(0, nodes...)
+	requireLag(true)
+
+	m.heldFrames[meshLink{leaderNode - 1, leaderNode}] = nil
+	m.runTicks(2 * ElectionTicks)
 	m.requireDiskReserveRefusal()
-	m.runTicks(int(exhaustedDiskTicks))
-	m.recordFreeBytes(0, nodes...)
-	m.awaitCommit(m.startWrite(remoteShard), HeartbeatTicks)
+	deletion := m.startCommand(originNode, encodeTestDeletion(t, row.AllTime))
+	requireLag(false)
+	if deletion.Outcome != Committed {
+		t.Fatalf("the deletion has outcome %d with reason %q, expected %d", deletion.Outcome, deletion.Reason, Committed)
+	}
+}
+
+func TestLeaderWithALowDiskHandsOver(t *testing.T) {
+	m := newHostMesh(t)
+	for range 4 * settleTicks / (2 * HeartbeatTicks) {
+		m.recordSpareBytes(lowDisk, leaderNode)
+	}
+	g := m.nodes[leaderNode].groups.find(remoteShard)
+	if g.isLeader() || g.core.Term() > 2 {
+		t.Fatalf("the node has role %v in term %d, expected one handover", g.core.Role(), g.core.Term())
+	}
+	m.awaitCommit(m.startWrite(remoteShard), ElectionTicks)
 }
 
 func TestFailedMergeDelaysNoFlush(t *testing.T) {

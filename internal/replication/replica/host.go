@@ -55,6 +55,8 @@ type HostOptions struct {
 	MemoryBytes int64
 	// SealBytes is the memtable size at which a leader logs a seal. Zero derives it from MemoryBytes.
 	SealBytes int64
+	// ControlBytes scales the disk space that is reserved for log entries and manifests. Default: 1 MiB.
+	ControlBytes int64
 	// TransferBytesPerSecond paces the segment downloads that no commit waits for. Zero means no limit.
 	TransferBytesPerSecond int64
 	// SeriesLimitPerShard is the series count at which new series are refused. Zero means no limit.
@@ -93,8 +95,6 @@ type Host struct {
 	// Proposals in earlier frames are dropped, so a resend never precedes its original.
 	proposalSequences map[uint64]uint64
 	scratchMessage    consensus.Message
-	// diskLowExpiry is the tick from which a measurement of an exhausted disk clears config.IsDiskLow.
-	diskLowExpiry uint64
 
 	maintenance  *maintenance
 	persistence  *persistence
@@ -116,6 +116,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	set.options.WAL.Incarnation = options.Random.Uint64()
 	set.config = consensus.Config{HeartbeatTicks: HeartbeatTicks, ElectionTicks: ElectionTicks, Machine: options.Machine, Random: options.Random}
 	set.config.RestoredTerm = options.RestoredTerm
+	set.config.IsBatch = isBatchEntry
 	h := &Host{groupSet: set}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.initializeRouting()

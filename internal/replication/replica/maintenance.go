@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
@@ -179,6 +181,9 @@ func (m *maintenance) recordJobResultWithRetryTick(g *group, job string, success
 		*successCount++
 	} else if m.ctx.Err() == nil {
 		*retryTick = m.now + ticksPerSecond
+		if job == "merge" && errors.Is(err, syscall.ENOSPC) && g.mergeFailure.firstTick != m.now {
+			return // That lasts for as long as the disk is nearly full, and the status reports it.
+		}
 		m.options.Logger.Error("background job failed and is retried", "job", job, "shard", g.shard, "error", err)
 	}
 }

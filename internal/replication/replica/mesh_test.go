@@ -59,7 +59,7 @@ func (m *hostMesh) deliverFrames(link meshLink, frames ...[]byte) {
 }
 
 // newHostMesh returns a cluster in which originNode has written to all shards.
-func newHostMesh(t testing.TB) *hostMesh {
+func newHostMesh(t testing.TB, edits ...func(*HostOptions)) *hostMesh {
 	m := &hostMesh{t: t, heldFrames: map[meshLink][][]byte{}}
 	placement := map[topology.ShardID][]topology.NodeID{}
 	for index := range topology.NodeID(meshNodeCount) {
@@ -79,6 +79,9 @@ func newHostMesh(t testing.TB) *hostMesh {
 			if node == leaderNode && shard == remoteShard && entry.Kind == consensus.EntryCommand {
 				m.appliedCount++
 			}
+		}
+		for _, edit := range edits {
+			edit(&options)
 		}
 		h, err := OpenHost(options, meshEnvironment{pairEnvironment{&m.hostPair, node}, m})
 		if err != nil {

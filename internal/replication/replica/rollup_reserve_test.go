@@ -9,7 +9,8 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
 // writeRandomRows commits rowCount rows of 20 fields for each turbine, at multiples of interval.
@@ -30,8 +31,8 @@ func (m *hostMesh) writeRandomRows(turbineCount, rowCount int, interval time.Dur
 	}
 }
 
-// Writes end when only the reserve is free, so files that then grow by more than the reserve fill the disk.
-func TestKnownIssueRollupsExceedTheDiskReserve(t *testing.T) {
+// Writes end when only the reserve is free. Rollups of few readings per bucket would need several times that.
+func TestRollupsLeaveTheSpaceForADeletion(t *testing.T) {
 	for name, test := range map[string]struct {
 		turbineCount, rowCount int
 		interval               time.Duration
@@ -42,22 +43,37 @@ func TestKnownIssueRollupsExceedTheDiskReserve(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newHostMesh(t)
+			disk := memfs.New()
+			allocator := diskspace.NewAllocator(disk, "/")
+			m := newHostMesh(t, func(options *HostOptions) {
+				if options.Node == leaderNode {
+					options.FS, options.Shared = disk, store.NewShared(store.SharedOptions{Disk: allocator})
+				}
+			})
 			h := m.nodes[leaderNode]
 			g := h.groups.find(remoteShard)
 			m.writeRandomRows(test.turbineCount, test.rowCount, test.interval)
 			m.runTicks(int(idleSealTicks + ticksPerSecond))
 			initialBytes, _ := g.store.MeasureFiles()
-			reserveBytes := h.computeDiskReserve()
+			demand := h.ComputeDiskDemand()
+			allocator.SetDemand(demand)
+			disk.SetCapacity(disk.UsedBytes() + demand.Headroom(diskspace.Batch))
 			if test.setsFloor {
 				m.requireCommandOutcome(store.EncodeRetention(segment.Day, 0), Committed)
 			}
 			m.runTicks(int(idleMergeTicks))
-			var err error
-			if finalBytes, _ := g.store.MeasureFiles(); finalBytes-initialBytes > reserveBytes {
-				err = fmt.Errorf("the files grew from %d to %d bytes after the last write, expected by at most the reserve of %d", initialBytes, finalBytes, reserveBytes)
+			if spare := allocator.Measure(); spare[diskspace.Reclaim] < demand.RewriteBytes/2 {
+				t.Fatalf("the spare bytes are %v after the rollups, expected at least %d for a rewrite", spare, demand.RewriteBytes/2)
 			}
-			knownissue.ExpectFailure(t, err)
+			deletion, err := store.EncodeDeletion([]string{`{turbine=~".+"}`}, row.AllTime)
+			if err != nil {
+				t.Fatal(err)
+			}
+			m.requireCommandOutcome(deletion, Committed)
+			m.runTicks(int(idleSealTicks))
+			if finalBytes, _ := g.store.MeasureFiles(); finalBytes > initialBytes*3/4 {
+				t.Fatalf("the files have %d of %d bytes after the deletion, expected at most three quarters", finalBytes, initialBytes)
+			}
 		})
 	}
 }

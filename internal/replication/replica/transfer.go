@@ -212,19 +212,36 @@ func (r *segmentReceiver) fetchFile(d *download, describeCall []byte) {
 	if g := d.group; d.isRepair && d.waiting.file == nil && g.transfer.failureCount < len(g.core.Membership().Members())-1 {
 		timeout = firstRepairTimeout
 	}
-	r.runDownloadStep(d, func() error {
-		reply, err := r.callSender(d, describeCall, timeout)
+	describe := func(call []byte) (store.Descriptor, error) {
+		reply, err := r.callSender(d, call, timeout)
 		if err != nil {
-			return err
+			return store.Descriptor{}, err
 		}
 		decoder := wire.NewDecoder(reply)
 		d.senderTerm = topology.Term(decoder.Uvarint())
-		d.descriptor, err = store.DecodeDescriptor(decoder.Bytes())
-		if err == nil {
+		return store.DecodeDescriptor(decoder.Bytes())
+	}
+	describeSegment := func(index topology.LogIndex) (store.Descriptor, error) {
+		return describe(encodeCall(callDescribe, d.group.shard, uint64(index)))
+	}
+	r.runDownloadStep(d, func() (err error) {
+		d.descriptor, err = describe(describeCall)
+		switch {
+		case err != nil:
+		case d.waiting.file != nil:
+			d.file, err = d.waiting.file.BeginNeededRollups(d.descriptor)
+		case d.descriptor.IsRollup():
 			d.file, err = d.group.store.BeginDownload(d.descriptor)
+		default:
+			d.file, err = d.group.store.BeginDownloadOrMakeRoom(d.descriptor, describeSegment)
 		}
 		return err
-	}, r.fetchChunk)
+	}, func(d *download) {
+		if received := d.file.Descriptor(); received.Key() != d.descriptor.Key() {
+			d.descriptor, d.isRepair = received, true
+		}
+		r.fetchChunk(d)
+	})
 }
 
 func (r *segmentReceiver) callSender(d *download, request []byte, timeout time.Duration) ([]byte, error) {
@@ -375,6 +392,9 @@ func (r *segmentReceiver) endDownload(d *download, err error) {
 	} else if d.ctx.Err() == nil {
 		g.transfer.failureCount++
 		g.transfer.retryTick = r.now + transferRetryTicks
+		if errors.Is(err, syscall.ENOSPC) { // That may last for days.
+			g.transfer.retryTick = r.now + ticksPerSecond
+		}
 		r.options.Logger.Info("segment download failed and is retried", "shard", g.shard, "from", d.from, "index", d.index, "error", err)
 	}
 	d.cancel()

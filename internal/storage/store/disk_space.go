@@ -61,21 +61,3 @@ func (m *maintenance) runUrgentRollupJob(ctx context.Context, snapshot *Snapshot
 	defer space.Release()
 	return m.planner.Run(ctx, &snapshot.NewReader().rollups, task, space)
 }
-
-// reserveDownload reserves the remainingBytes of a peer's file. A segment that replaces others may use the space for
-// rewrites as far as it frees that again. So a replica that has missed a deletion can still receive its result.
-func (s *Store) reserveDownload(descriptor Descriptor, remainingBytes int64) (*diskspace.Reservation, error) {
-	growthBytes := remainingBytes
-	s.mutex.Lock()
-	for _, stored := range s.versions.Current().Segments {
-		if !descriptor.IsRollup() && descriptor.First <= stored.First && stored.Last.Index <= descriptor.Last.Index {
-			growthBytes -= stored.Size
-		}
-	}
-	s.mutex.Unlock()
-	disk := s.directory.Disk
-	if growthBytes < remainingBytes && growthBytes <= max(disk.Measure()[diskspace.Backlog], 0) {
-		return disk.Reserve(diskspace.Reclaim, remainingBytes)
-	}
-	return disk.Reserve(diskspace.Backlog, remainingBytes)
-}

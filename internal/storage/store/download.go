@@ -55,6 +55,10 @@ type Download struct {
 // BeginDownload starts to receive a segment. It continues the last interrupted download if that had the same
 // content, whichever replica sent it. The caller must close the result.
 func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
+	return s.beginDownload(descriptor, s.countReplacedBytes(descriptor))
+}
+
+func (s *Store) beginDownload(descriptor Descriptor, freedBytes int64) (*Download, error) {
 	if len(descriptor.Files) != 1 || descriptor.First > descriptor.Last.Index || descriptor.IsRollup() && !isFinalRange(descriptor.Days) {
 		return nil, fmt.Errorf("invalid descriptor of log range [%d, %d] with %d files",
 			descriptor.First, descriptor.Last.Index, len(descriptor.Files))
@@ -63,11 +67,11 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 	if partial := s.swapPartial(partialDownload{}); partial.path != "" {
 		download.path = partial.path
 		if partial.file == descriptor.Files[0] && download.resume() == nil {
-			return download.reserveSpace()
+			return download.reserveSpace(freedBytes)
 		}
 		download.discard()
 	}
-	s.quarantine.shrink(&descriptor)
+	s.quarantine.shrink(descriptor)
 	number, err := download.allocateNumber()
 	if err != nil {
 		return nil, err
@@ -77,18 +81,7 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 	if err != nil {
 		return nil, s.directory.RecreateDirectory(err)
 	}
-	return download.reserveSpace()
-}
-
-// reserveSpace returns d, or closes it after an error.
-func (d *Download) reserveSpace() (_ *Download, err error) {
-	d.space, err = d.store.reserveDownload(d.descriptor, d.descriptor.Bytes()-d.receivedBytes)
-	if err != nil {
-		d.Close()
-		return nil, err
-	}
-	d.file = d.space.Track(d.file)
-	return d, nil
+	return download.reserveSpace(freedBytes)
 }
 
 func isFinalRange(days row.TimeRange) bool {
@@ -145,6 +138,9 @@ func (d *Download) discard() {
 	d.syncedBytes = 0
 	d.hasher.Reset()
 }
+
+// Descriptor returns that of the file that is being received.
+func (d *Download) Descriptor() Descriptor { return d.descriptor }
 
 // Next returns the range that Write expects next, or done if Finish is due.
 func (d *Download) Next() (file int, offset, remaining int64, done bool) {

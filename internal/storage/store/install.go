@@ -20,7 +20,7 @@ import (
 //
 // A download of final rollups ignores applied, and may run beside Apply and Seal.
 func (s *Store) Install(download *Download, applied Position) error {
-	defer s.quarantine.shrink(nil)
+	defer s.quarantine.shrink()
 	if download.rollup != nil && download.store == s {
 		return s.installRollups(download.rollup)
 	}

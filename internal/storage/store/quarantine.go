@@ -3,10 +3,12 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
@@ -23,16 +25,42 @@ type quarantine struct {
 	mutex    *sync.Mutex // Store.mutex, which guards the current version.
 }
 
-// shrink deletes quarantined files while they take more space than stays free after the download of incoming,
-// which is nil if there is none. Any of them may be the last copy of its data, so it deletes only those whose data the
-// store holds again. If incoming does not fit even then, it also deletes those whose data incoming holds.
-func (q *quarantine) shrink(incoming *Descriptor) {
+// shrink deletes quarantined files while they take more space than stays free after the download of incoming[0], if there is one.
+// Any of them may be the last copy of its data, so it deletes only those whose data the store holds again.
+// If the download does not fit even then, it also deletes those whose data a peer holds in the files of incoming.
+func (q *quarantine) shrink(incoming ...Descriptor) {
 	if err := q.removeReplacedFiles(incoming); err != nil {
 		q.versions.Logger.Warn("cannot free the quarantine's space", "directory", q.versions.Path, "error", err)
 	}
 }
 
-func (q *quarantine) removeReplacedFiles(incoming *Descriptor) error {
+// shrinkForPeer is shrink with all of a peer's segments from next on. It reports whether it has deleted a file.
+func (q *quarantine) shrinkForPeer(next Descriptor, describe DescribeSegment) (hasShrunk bool) {
+	files, initialBytes, _ := q.versions.ListQuarantine() // shrink has logged the error.
+	// The first segment that reaches beyond next suffices: the following downloads can ask again.
+	endIndex := topology.LogIndex(math.MaxUint64)
+	for _, file := range files {
+		if header, err := q.identifySegment(file); err == nil && header.Last.Index > next.Last.Index {
+			endIndex = min(endIndex, header.Last.Index)
+		}
+	}
+	incoming := []Descriptor{next}
+	for endIndex != math.MaxUint64 && next.Last.Index < endIndex {
+		following, err := describe(next.Last.Index + 1)
+		if err != nil || following.Last.Index <= next.Last.Index {
+			return false
+		}
+		incoming, next = append(incoming, following), following
+	}
+	if len(incoming) == 1 {
+		return false
+	}
+	q.shrink(incoming...)
+	_, remainingBytes, err := q.versions.ListQuarantine()
+	return err == nil && remainingBytes < initialBytes
+}
+
+func (q *quarantine) removeReplacedFiles(incoming []Descriptor) error {
 	files, quarantinedBytes, err := q.versions.ListQuarantine()
 	if err != nil || len(files) == 0 {
 		return err
@@ -56,15 +84,17 @@ func (q *quarantine) removeReplacedFiles(incoming *Descriptor) error {
 		}
 		return nil
 	}
-	if incoming != nil {
-		spareBytes -= incoming.Bytes()
+	if len(incoming) > 0 {
+		spareBytes -= incoming[0].Bytes()
 	}
 	covered := q.findCoverage()
-	if err := removeCovered(covered, func() bool { return spareBytes >= quarantinedBytes }); err != nil || incoming == nil {
+	if err := removeCovered(covered, func() bool { return spareBytes >= quarantinedBytes }); err != nil || len(incoming) == 0 {
 		return err
 	}
-	covered.addFile(*incoming)
-	err = removeCovered(covered, func() bool { return spareBytes >= incoming.Bytes()/downloadMarginDivisor })
+	for _, descriptor := range incoming {
+		covered.addFile(descriptor)
+	}
+	err = removeCovered(covered, func() bool { return spareBytes >= incoming[0].Bytes()/downloadMarginDivisor })
 	if err == nil && spareBytes < 0 && quarantinedBytes > 0 {
 		err = fmt.Errorf("a download lacks %d bytes, and %d bytes in %s may be the last copies of their data; move them to another disk",
 			-spareBytes, quarantinedBytes, manifest.QuarantineName)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -9,12 +10,12 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // reopenWithDamagedManifest moves all segments and rollup files of s to quarantine.
@@ -126,7 +127,7 @@ func TestRepairOnASmallDiskReplacesASegmentWithoutAFooter(t *testing.T) {
 }
 
 // No single file of the peer shows that the quarantined one is not the last copy.
-func TestKnownIssueLargeQuarantinedSegmentBlocksARepair(t *testing.T) {
+func TestRepairOnASmallDiskReplacesASegmentThatSeveralOfAPeerCover(t *testing.T) {
 	t.Parallel()
 	sender, damaged := newDailyStore(t, 4), newScriptedStore(t, SharedOptions{})
 	random := rand.New(rand.NewPCG(1, 1))
@@ -141,13 +142,36 @@ func TestKnownIssueLargeQuarantinedSegmentBlocksARepair(t *testing.T) {
 	damaged.fileSystem.SetCapacity(damaged.fileSystem.UsedBytes() + segments[0].Size/8)
 	damaged.reopenWithDamagedManifest()
 	var err error
-	for err == nil && damaged.applied < sender.applied {
+	for err == nil {
 		err = damaged.installFrom(sender.Store, damaged.applied+1)
 	}
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
-		t.Fatalf("the repair failed with %v, expected ENOSPC", err)
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the repair ended with %v, expected ENOSPC", err)
 	}
-	knownissue.ExpectFailure(t, err)
+	makeRoom := func(peerLastIndex topology.LogIndex) {
+		_, _ = damaged.BeginDownloadOrMakeRoom(describeOwnSegment(t, sender.Store, damaged.applied+1), func(index topology.LogIndex) (Descriptor, error) {
+			if index > peerLastIndex {
+				return Descriptor{}, fs.ErrNotExist
+			}
+			return describeOwnSegment(t, sender.Store, index), nil
+		})
+	}
+	makeRoom(segments[0].Last.Index - 1) // This peer lacks the last entry.
+	damaged.requireQuarantined(segments[0].Path())
+	makeRoom(segments[0].Last.Index)
+	for damaged.applied < sender.applied {
+		requireNoError(t, damaged.installFrom(sender.Store, damaged.applied+1))
+	}
+	sender.expected.requireEqual(t, damaged.Store)
+}
+
+func describeOwnSegment(t *testing.T, owner *Store, index topology.LogIndex) Descriptor {
+	pinned := owner.PinSegment(index)
+	if pinned == nil {
+		t.Fatalf("no segment has index %d", index)
+	}
+	defer pinned.Release()
+	return pinned.Descriptor()
 }
 
 func TestQuarantineKeepsAnEarlierSegmentWithTheSizeOfALostOne(t *testing.T) {

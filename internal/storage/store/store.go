@@ -27,7 +27,9 @@ type Store struct {
 	directory  *manifest.Directory
 	versions   *manifest.VersionSet // Its Options.Mutex is Store.mutex.
 	quarantine quarantine
-	shared     *Shared
+	// shrinkIndex ends the segments that BeginDownloadOrMakeRoom has compared with a peer's in its present pass.
+	shrinkIndex topology.LogIndex
+	shared      *Shared
 	// catalog changes under catalogState.mutex. A change that drops series also holds Store.mutex.
 	catalog atomic.Pointer[catalog.Catalog]
 	batches *dedup.Index

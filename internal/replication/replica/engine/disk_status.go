@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
-	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 )
 
 // maxFillBytesPerSecond is the assumed limit of the rate at which a volume's free space shrinks.
@@ -16,12 +16,24 @@ func (e *Engine) DiskStatus() (status replica.DiskStatus) {
 	return status
 }
 
-// pollFreeSpace measures the volume of directory until Stop: once per second, and up to once per tick near the reserve.
-func (e *Engine) pollFreeSpace(fileSystem vfs.FS, directory string) {
+// pollFreeSpace measures the node's volume until Stop: once per second, and up to once per tick near the reserve.
+func (e *Engine) pollFreeSpace(disk *diskspace.Allocator) {
+	var ballastTime time.Time
 	for {
-		freeBytes, _ := fileSystem.FreeBytes(directory) // An unreadable volume has no free space.
-		var spareBytes int64
-		e.update(func() { spareBytes = e.host.RecordFreeBytes(freeBytes) })
+		var demand diskspace.Demand
+		if isRunning := e.update(func() { demand = e.host.ComputeDiskDemand() }); !isRunning {
+			return
+		}
+		disk.SetDemand(demand)
+		if time.Since(ballastTime) >= time.Second {
+			ballastTime = time.Now()
+			if err := disk.ResizeBallast(); err != nil {
+				e.logger.Debug("cannot allocate the disk reserve, so another program can take it", "error", err)
+			}
+		}
+		spare := disk.Measure()
+		e.update(func() { e.host.RecordSpareBytes(spare) })
+		spareBytes := spare[diskspace.Batch]
 		interval := time.Second * time.Duration(min(max(spareBytes, 0), maxFillBytesPerSecond)) / maxFillBytesPerSecond
 		select {
 		case <-time.After(max(interval, replica.TickInterval)):

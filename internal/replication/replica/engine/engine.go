@@ -22,10 +22,10 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/transport"
 	"github.com/juniper-grid/sensorlog/internal/replication/wal"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/fatal"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/poller"
-	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 const (
@@ -46,7 +46,7 @@ const (
 // Config configures an Engine. replica.HostOptions describes the fields of the same name.
 type Config struct {
 	Node                        topology.NodeID
-	FS                          vfs.FS
+	Disk                        *diskspace.Allocator // It also supplies the file system.
 	Directory                   string
 	Witness                     wal.Witness
 	Format                      *topology.ClusterFormat
@@ -116,7 +116,7 @@ func Start(config Config) (*Engine, error) {
 	e := &Engine{
 		shared: store.NewShared(store.SharedOptions{
 			Memory: config.Memory, Queue: config.Queue, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
-			MaxOpenFiles: computeMaxOpenFiles(), HasCompleteOmissions: config.HasCompleteOmissions,
+			MaxOpenFiles: computeMaxOpenFiles(), Disk: config.Disk, HasCompleteOmissions: config.HasCompleteOmissions,
 		}),
 		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
@@ -136,7 +136,7 @@ func Start(config Config) (*Engine, error) {
 	walFileBytes := min(max(min(memoryBytes, replica.MaxSealBytes*int64(len(config.FoundingReplicas)+4))/16, 1<<20), 64<<20)
 	e.mutex.Lock() // Jobs that start during OpenHost wait for the Host.
 	host, err := replica.OpenHost(replica.HostOptions{
-		Node: config.Node, FS: config.FS, Directory: config.Directory, Witness: config.Witness, Machine: config.Machine, Format: config.Format,
+		Node: config.Node, FS: config.Disk.FS(), Directory: config.Directory, Witness: config.Witness, Machine: config.Machine, Format: config.Format,
 		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas, IsFoundingOver: config.IsFoundingOver, RestoredTerm: config.RestoredTerm,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
 		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,
@@ -157,7 +157,7 @@ func Start(config Config) (*Engine, error) {
 	config.Transport.Handle(callPath, http.HandlerFunc(e.serveCall))
 	config.Transport.SetReceiver((*engineEnvironment)(e))
 	e.jobs.Go(e.serveAlarms)
-	e.jobs.Go(func() { e.pollFreeSpace(config.FS, config.Directory) })
+	e.jobs.Go(func() { e.pollFreeSpace(config.Disk) })
 	return e, nil
 }
 
