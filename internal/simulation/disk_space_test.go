@@ -36,7 +36,7 @@ func (s *simulation) fillAndFreeDisks() {
 	const minCapacityBytes = 128 << 10
 	s.settings = settings{
 		nodeCount: pick(s, 3, 3, 5), shardCount: pick(s, 1, 2, 4), sealBytes: 2 << 10, controlBytes: 24 << 10,
-		maxDiskDelay: 10 * time.Millisecond, suspendRate: pick(s, 0, 0.05), clockRate: pick(s, 1, 200),
+		maxDiskDelay: 10 * time.Millisecond, suspendRate: pick(s, 0, 0.05), clockRate: pick(s, 1, 200), unmergedSegments: pick(s, 0, 1000),
 	}
 	s.network.maxDelay = time.Millisecond
 	s.startCluster()
