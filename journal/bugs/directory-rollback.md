@@ -22,7 +22,7 @@ On 12 processes with three killed, the first write got 503 before and 204 after.
 
 **Cost.** Two linearizable reads per second on the leader, and the table is loaded at each election. A shard that is already down at the election still blocks new turbines: nothing else proves that it lacks them.
 
-**Tests.** `TestShardThatFailsBeforeTheFirstLookupBlocksNoNewTurbine`; `TestKnownIssueShardThatIsDownAtAnElectionBlocksNewTurbines` for the rest.
+**Tests.** `TestShardThatFailsBeforeTheFirstLookupBlocksNoNewTurbine`. The last section has the rest.
 
 ## Routes that no row had used (partly open)
 
@@ -51,3 +51,16 @@ All need two old disks of the metadata group, which are outside the fault model.
 **Cost.** One call per node or relay at each election. A paused node delays the lookups of the first 0.5 s.
 
 **Tests.** `TestLeaderRebuildsATableThatLacksACachedRoute`, `TestLeaderComparesTheTableWithANodeThatAnswersLate`, `TestLookupDoesNotWaitForAnUnreachableNode`.
+
+## A shard that was down at an election blocked all new turbines
+
+A defense against a fault outside the model caused an outage inside it. The table can lose a committed record only if a majority of the voters lose data, and each of those recovers under a new, random lineage.
+
+**Fix.** A leader whose table is complete logs the voters' lineages, and again whenever one changes. The next leader waits for the comparison only if most of them have changed or left. Otherwise the comparison runs in the background, and still starts a rebuild if it finds a loss.
+
+- The leader's own lineage is not enough: an intact but lagging C can lead after A and B have rolled back. C knows their new lineages, because their recovery needs its report.
+- A leader that waits logs nothing, so a second election does not end the wait. The record has the number of voters, so removing the changed ones does not end it either.
+
+**What remains.** A power loss of most voters beside a shard without any replica still blocks. A wrong vouch for one old disk, and two memory snapshots, no longer do; both already lose writes.
+
+**Test.** `TestShardThatIsDownBlocksNewTurbinesOnlyAfterMostVotersRebooted` replaces the known issue's, whose shard had never answered since the cluster's creation.

@@ -8,11 +8,15 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 )
 
 // A metadata group that returns on old disks may lose assignments without a new epoch. Its table would then deny stored
-// turbines, and assign them to other shards. So each leader compares its table with the shards' catalogs,
-// and until every shard has answered, it assigns nothing and reports no absence.
+// turbines, and assign them to other shards. So each leader compares its table with the shards' catalogs.
+//
+// That loss takes a majority of old disks, each of which recovers under a new lineage. So a leader with a complete table logs
+// the voters' lineages. Only if a majority of those has changed does the next leader wait for the comparison: until every shard
+// has answered, it assigns nothing and reports no absence.
 
 const (
 	// auditTimeout is how long after the start of a term's audit its lookups wait for shards that do not answer.
@@ -51,6 +55,7 @@ func (s *Server) Run(ctx context.Context) {
 		}
 		if leader, err := s.confirmLeader(environment.Now().Add(lookupTimeout)); err == nil {
 			s.advanceAudit(leader)
+			s.logVoters(leader)
 		}
 	}
 }
@@ -153,16 +158,47 @@ func (s *Server) auditAnyReplica(leader *leaderState, a *audit, shard topology.S
 	}
 }
 
-// checkComplete returns nil once every shard has been compared with the table. A nil audit has not begun.
-func (a *audit) checkComplete() error {
-	shard := 0
+// logVoters stores the voters' lineages beside a complete table, if they have changed.
+func (s *Server) logVoters(leader *leaderState) {
+	s.mutex.Lock()
+	t := leader.table
+	isUsable := s.isTableCurrentLocked(leader) && leader.checkComplete() == nil && s.config.Format.Allows(topology.Format6)
+	if isUsable && !slices.Equal(t.voters, leader.voters) {
+		for index, voter := range leader.voters {
+			key := sharding.Key{Farm: sharding.NameHash(voter.Replica), Turbine: sharding.NameHash(voter.Number)}
+			t.addRecord(record{kind: recordVoter, key: key, epoch: uint32(index), number: uint32(len(leader.voters))})
+		}
+	}
+	s.mutex.Unlock()
+	if isUsable {
+		_ = s.commitRecords(leader, s.config.Environment.Now().Add(lookupTimeout)) // The next call tries again.
+	}
+}
+
+// hasIntactMajority reports whether most of the logged voters are among present, with the same lineage.
+func (t *table) hasIntactMajority(present []consensus.Lineage) bool {
+	intactCount := 0
+	for _, voter := range t.voters {
+		if slices.Contains(present, voter) {
+			intactCount++
+		}
+	}
+	return intactCount > max(t.voterCount, len(present))/2
+}
+
+// checkComplete returns nil if the table is trusted, or every shard has been compared with it. It requires Server.mutex.
+func (leader *leaderState) checkComplete() error {
+	if leader.isTrusted {
+		return nil
+	}
+	a, shard := leader.audit, 0
 	if a != nil {
 		shard = slices.Index(a.isAudited, false)
 	}
 	if shard < 0 {
 		return nil
 	}
-	return fmt.Errorf("no replica of shard %d has listed its turbines since the metadata group's last election", shard)
+	return fmt.Errorf("no replica of shard %d has listed its turbines since the metadata group's last election, which may have followed a loss of its writes", shard)
 }
 
 // answerKnownKeys is answerRequest for a table that may lack assignments. If an answer is missing, the reply has failure.

@@ -9,8 +9,9 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func (*singleNode) ListNodes() []topology.NodeID { return []topology.NodeID{1} }
@@ -154,12 +155,52 @@ func TestShardThatFailsBeforeTheFirstLookupBlocksNoNewTurbine(t *testing.T) {
 	})
 }
 
-// The table is complete, but only the shard could prove that.
-func TestKnownIssueShardThatIsDownAtAnElectionBlocksNewTurbines(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newPausedReplicas(t, 3)
-		go n.server.Run(t.Context())
-		_, _, err := n.server.router.ResolveRoutes([]sharding.Demand{farmlessDemand}, time.Now().Add(time.Minute))
-		knownissue.ExpectFailure(t, err)
-	})
+// electedReplicas is pausedReplicas with a term and the voters' lineages.
+type electedReplicas struct {
+	*pausedReplicas
+	state atomic.Pointer[replica.ReadResult]
+}
+
+func (n *electedReplicas) elect(term topology.Term, lineages ...uint64) {
+	state := &replica.ReadResult{Term: term}
+	for index, number := range lineages {
+		state.VoterLineages = append(state.VoterLineages, consensus.Lineage{Replica: topology.NewReplicaID(topology.NodeID(index+1), 0), Number: number})
+	}
+	n.state.Store(state)
+}
+
+func (n *electedReplicas) Read(shard topology.ShardID, isLinearizable bool, deadline time.Time) replica.ReadResult {
+	result := *n.state.Load()
+	result.Snapshot = n.pausedReplicas.Read(shard, isLinearizable, deadline).Snapshot
+	return result
+}
+
+func TestShardThatIsDownBlocksNewTurbinesOnlyAfterMostVotersRebooted(t *testing.T) {
+	for name, test := range map[string]struct {
+		lineagesByTerm [][]uint64
+		isBlocked      bool
+	}{
+		"no reboot":                {[][]uint64{{1, 1, 1}}, false},
+		"one reboot":               {[][]uint64{{2, 1, 1}}, false},
+		"one reboot after another": {[][]uint64{{2, 1, 1}, {2, 2, 1}, {2, 2, 2}}, false},
+		"two reboots":              {[][]uint64{{2, 2, 1}}, true},
+		"a further election":       {[][]uint64{{2, 2, 1}, {2, 2, 1}}, true},
+		"their removal":            {[][]uint64{{1, 2, 2}, {1}}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &electedReplicas{pausedReplicas: newPausedReplicas(t, 0)}
+			n.server.config.Environment, n.server.router.config.Environment = n, n
+			n.elect(1, 1, 1, 1)
+			go n.server.Run(t.Context())
+			time.Sleep(2 * time.Second)
+			n.lastPausedNode.Store(3)
+			for index, lineages := range test.lineagesByTerm {
+				n.elect(topology.Term(index+2), lineages...)
+				time.Sleep(2 * time.Second)
+			}
+			if _, _, err := n.server.router.ResolveRoutes([]sharding.Demand{farmlessDemand}, time.Now().Add(time.Minute)); (err != nil) != test.isBlocked {
+				t.Errorf("%s: the lookup returned %v, expected an error: %t", name, err, test.isBlocked)
+			}
+		})
+	}
 }

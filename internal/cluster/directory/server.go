@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
@@ -40,6 +41,10 @@ type leaderState struct {
 	rebuildErr      error
 	nextRebuildTime time.Time
 	audit           *audit // Nil before its start.
+	// voters are the metadata group's at the last confirmation of the term.
+	voters []consensus.Lineage
+	// isTrusted means that the table cannot have lost a record, so that no answer depends on the audit.
+	isTrusted bool
 	// checkedShards are the shards with forced recoveries that are known to have the last rebuild.
 	checkedShards []shardEpoch
 	isChecking    bool
@@ -114,6 +119,9 @@ func (s *Server) confirmLeader(deadline time.Time) (*leaderState, error) {
 	defer func() { <-s.loadMutex }()
 	s.mutex.Lock()
 	leader := s.leader
+	if leader != nil && leader.term == result.Term {
+		leader.voters = result.VoterLineages
+	}
 	s.mutex.Unlock()
 	if leader != nil && leader.term > result.Term {
 		return nil, errTermEnded
@@ -127,6 +135,7 @@ func (s *Server) confirmLeader(deadline time.Time) (*leaderState, error) {
 		return nil, err
 	}
 	leader = &leaderState{term: result.Term, table: loaded, nextTimestamp: nextTimestamp, commitMutex: make(chan struct{}, 1)}
+	leader.voters, leader.isTrusted = result.VoterLineages, loaded.hasIntactMajority(result.VoterLineages)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.leader = leader
@@ -154,7 +163,7 @@ func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*look
 	s.checkShardsLocked(leader, l.shardEpochs)
 	l.table = leader.table
 	var reply *lookupReply
-	if err := leader.audit.checkComplete(); err != nil {
+	if err := leader.checkComplete(); err != nil {
 		reply = l.answerKnownKeys(request, &s.config, err)
 	} else {
 		reply = l.answerWithPrefetch(request, &s.config)

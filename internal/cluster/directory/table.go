@@ -7,6 +7,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
@@ -39,6 +40,9 @@ type table struct {
 	entryCount, deletedCount int
 	// keys is the content of the keyLog of epoch.
 	keys []sharding.Key
+	// voters are those of the last recordVoter and its predecessors, which are voterCount when complete.
+	voters     []consensus.Lineage
+	voterCount int
 	// pending holds the records that were applied and not yet taken for the log.
 	pending []byte
 }
@@ -83,6 +87,9 @@ const (
 	recordMarked
 	// recordRebuild reserves epoch for a rebuild, so that no other leader uses it. With the table's own epoch, it ends the rebuild.
 	recordRebuild
+	// recordVoter says that the table was complete while the metadata group's voter key.Farm had the lineage key.Turbine.
+	// epoch is that voter's index, and number the count of voters. It needs topology.Format6.
+	recordVoter
 )
 
 type record struct {
@@ -126,7 +133,7 @@ func (t *table) replayRecords(encoded []byte) error {
 	for decoder := wire.NewDecoder(encoded); decoder.Len() > 0; {
 		r := decodeRecord(&decoder)
 		needsFarm := r.kind == recordGroup || r.kind == recordMarked || r.kind == recordTurbine && r.key.Farm != 0
-		if decoder.Err() != nil || r.kind > recordRebuild || int64(r.shard) >= int64(len(t.loads)) || needsFarm && t.farms[r.key.Farm] == nil {
+		if decoder.Err() != nil || r.kind > recordVoter || int64(r.shard) >= int64(len(t.loads)) || needsFarm && t.farms[r.key.Farm] == nil {
 			return fmt.Errorf("%w: directory record %+v", wire.ErrMalformed, r)
 		}
 		t.applyRecord(r)
@@ -160,6 +167,9 @@ func (t *table) applyRecord(r record) {
 		t.entryCount++
 	case recordRebuild:
 		t.begunEpoch = sharding.DirectoryEpoch(r.epoch)
+	case recordVoter:
+		voter := consensus.Lineage{Replica: topology.ReplicaID(r.key.Farm), Number: uint64(r.key.Turbine)}
+		t.voters, t.voterCount = append(t.voters[:min(int(r.epoch), len(t.voters))], voter), int(r.number)
 	case recordGroup:
 		owner.groupShard = r.shard
 		owner.groupWeight = 0

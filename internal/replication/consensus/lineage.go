@@ -94,6 +94,18 @@ func (r *Replica) listMemberLineages(membership Membership) []Lineage {
 	return slices.DeleteFunc(lineages, func(lineage Lineage) bool { return !membership.Contains(lineage.Replica) })
 }
 
+// VoterLineages returns the lineage of each voter as far as this replica knows it, or 0.
+func (r *Replica) VoterLineages() (lineages []Lineage) {
+	for _, id := range r.Membership().Voters {
+		number := r.findPeerLineage(id)
+		if id == r.id {
+			number = r.hard.Lineage
+		}
+		lineages = append(lineages, Lineage{id, number})
+	}
+	return lineages
+}
+
 // recordMemberLineages learns from the latest membership. A replica that joins after a peer's poll has no other record of it.
 func (r *Replica) recordMemberLineages() {
 	for _, lineage := range r.Membership().Lineages {

@@ -79,7 +79,9 @@ type ReadResult struct {
 	Index topology.LogIndex
 	// Term is the replica's when it took Snapshot.
 	Term topology.Term
-	Err  error
+	// VoterLineages is set only for the metadata group.
+	VoterLineages []consensus.Lineage
+	Err           error
 }
 
 // Change is one step of a membership change.

@@ -126,5 +126,9 @@ func (g *group) takeSnapshot() ReadResult {
 		snapshot.Release()
 		return ReadResult{Err: ErrRecovering}
 	}
-	return ReadResult{Snapshot: snapshot, Index: index, Term: g.core.Term()}
+	result := ReadResult{Snapshot: snapshot, Index: index, Term: g.core.Term()}
+	if g.shard == topology.MetadataShard {
+		result.VoterLineages = g.core.VoterLineages()
+	}
+	return result
 }
