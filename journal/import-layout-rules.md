@@ -33,6 +33,7 @@ Concatenated files whose preambles differ, if only in the export date, now need 
 
 Tests of length, suffix and offset became one comparison of token sequences. Seven spellings of six times, cut at every byte, give no accepted cut and no rejected complete time.
 The plain rule missed `10:10:00.000000` cut before the offset that earlier rows without a fraction have, so times are also compared without the fraction.
+A complete `10:00:02` after `10:00:01.5` was rejected, so a fraction is evidence only if the file shows that its width is fixed.
 It now rejects a complete `+06` after `+05:30`, which is ambiguous.
 
 A cut value or tag has the bytes of a complete file, and ordinary files lack the final line break, so it is stored with a notice. `--growing` is exact.
@@ -64,3 +65,5 @@ The two redesigns removed about as many lines as they added, against an expected
 - A schema printed from a file with only `Bad` in a column stored later numbers as strings. Printing `mixed` instead would turn a message `404` into a number, so the import stops unless the type is declared.
 - `T2,Vestas,2000` between rows counted as a damaged row because of its number. Only the time cell is evidence now. `--skip-comments` still reports such a line, since it may be a row.
 - `# DST: on` beside a zone line was ignored. A name of daylight saving now asks for `--time-zone`, whatever follows it. Stopping at every unknown line was rejected: real exports have many.
+  The same holds for a comment after the last row, or one that `--skip-comments` skips.
+- A column without values was printed as a field, so a later file that named its sources there merged them. The schema now omits it, and that file stops.

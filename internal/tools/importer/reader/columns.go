@@ -88,6 +88,7 @@ type planner struct {
 	rowCount            int
 	valueColumn         int    // Of a long table, or -1.
 	zoneName            string // Of local times.
+	statedZoneName      string // The zone that the file states, unless that is UTC in the name of a column.
 	unclearPartitions   []string
 	hasMissingWithComma bool // --missing matches a cell like -9999,0.
 }

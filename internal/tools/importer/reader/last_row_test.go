@@ -157,3 +157,19 @@ func TestTruncatedLocalTimeOfAnnotatedCSVIsRejected(t *testing.T) {
 		{name: "a value follows", content: "#datatype dateTime,double\ntime,power\n2024-07-01 10:00,1.5\n2024-07-02,2.5", options: options, expected: "power=2.5"},
 	})
 }
+
+func TestLastTimeMayLackAFractionUnlessFractionsHaveAFixedWidth(t *testing.T) {
+	const whole, rejection = "power=9.5 2024-01-31T10:00:02Z", "the time may be cut"
+	for times, expected := range map[string]string{
+		"10:00:01.5 10:00:02": whole, "10:00:01 10:00:01.500000 10:00:02": whole, "10:00:01.125 10:00:02.5": "power=9.5",
+		"10:00:01.500 10:00:02": rejection, "10:00:01.500 10:00:02.5": rejection, "10:00:01.5 10:00:0": "rejected 3", "10:00:01.5 10:00": rejection,
+		"1706695201.5 1706695202": whole, "1706695201.5 170669520": rejection, "1706695201.500 1706695202": rejection,
+	} {
+		content, prefix := "power,time", map[bool]string{true: "2024-01-31 "}[strings.Contains(times, ":")]
+		texts := strings.Fields(times)
+		for index, text := range texts {
+			content += map[bool]string{false: "\n1.5,", true: "\n9.5,"}[index == len(texts)-1] + prefix + text
+		}
+		checkLayoutCases(t, []layoutCase{{name: times, content: content, options: Options{TimeZone: "UTC"}, expected: expected}})
+	}
+}

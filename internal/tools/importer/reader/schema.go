@@ -210,7 +210,7 @@ func (p *planner) applySchemaTypes() error {
 		switch listed, found := listedByIndex[index]; {
 		case current.role == roleTag:
 			current.isRequired = listed.IsRequired
-		case current.role != roleUndecided:
+		case current.role != roleUndecided, !found && current.presentCount == 0:
 		case !found:
 			return fmt.Errorf("--schema lacks the column %q; add it there, or name it in --tags, --numbers, --strings or --ignore", p.nameColumn(index))
 		case schemaTypes[listed.Type] == roleString && !current.hasQuotedCodes && (current.numberCount > 0 || current.isMostly(current.booleanCount)):
@@ -269,11 +269,11 @@ func (p *planner) completeSchema(s *Schema) {
 	s.Columns = nil
 	for index := range p.columns {
 		current := &p.columns[index]
-		if current.role == roleEmpty {
-			continue
-		}
 		listed := p.describeColumn(index)
 		listed.Rename = renames[index]
+		if current.role == roleEmpty || current.presentCount == 0 && listed.Role == schemaField && !listed.IsDeclared && listed.Rename == "" {
+			continue // A later file may name its sources in a column that is empty here.
+		}
 		s.Columns = append(s.Columns, listed)
 		if current.fractionCount > 0 && slices.Contains([]role{roleNumber, roleMixed, roleLongValue}, current.role) {
 			s.Decimal = map[byte]string{'.': "point", ',': "comma"}[p.numbers.decimal]

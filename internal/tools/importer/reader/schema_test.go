@@ -110,3 +110,12 @@ func TestDetectedStringTypeStopsAtOtherValues(t *testing.T) {
 		{name: "quoted codes", content: codeStart + "\"1234\"\n", options: Options{Schema: codes}, expected: `code="1234"`},
 	})
 }
+
+func TestColumnThatWasEmptyInTheSchemasFileMergesNoSources(t *testing.T) {
+	schema, _ := printSchema(t, "time,unit,power\n1719835200,,1.5\n", Options{})
+	const later = "time,unit,power\n1719835200,T1,1.5\n1719835800,T2,2.5\n"
+	checkLayoutCases(t, []layoutCase{
+		{name: "values", content: later, options: Options{Schema: schema}, expected: `--schema lacks the column "unit"`},
+		{name: "still empty", content: "time,unit,power\n1719835200,,2.5\n", options: Options{Schema: schema}, expected: "power=2.5"},
+	})
+}

@@ -161,6 +161,11 @@ func (c *textLineCheck) addInvalidRecord(line int64, cells []row.Value) error {
 	if hasTimeName && len(texts) > 1 && (len(cells) == len(c.columns) || !c.isComment(cells) || c.sample.hasCommentedHeader) {
 		return fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
 	}
+	if c.options.TimeZone == "" && c.isText(cells) {
+		if err := c.checkDaylightSaving(line, strings.Join(texts, " ")); err != nil {
+			return err
+		}
+	}
 	if c.pending == nil && c.hasDataRow && !c.skipsText && (c.isText(cells) || !c.hasDamagedTime(cells)) && !c.isCommentedRow(cells) {
 		c.pending = fmt.Errorf("line %d, %.64q, is text between data rows; if it names another source or zone, import each part as a separate file; "+
 			"otherwise give --skip-comments", line, strings.Join(texts, " "))

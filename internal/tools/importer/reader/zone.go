@@ -163,14 +163,13 @@ func (p *planner) findZoneTokens() (tokens []zoneToken, origin string) {
 	return tokens, origin
 }
 
-// findDaylightSavingLine returns the first line above the data that names daylight saving, whether to affirm or to deny it, or nil.
-func (p *planner) findDaylightSavingLine() *record {
-	for index, above := range p.sample.preamble {
-		if daylightSavingPattern.MatchString(strings.Join(splitWords(strings.Join(above.cells, " ")), " ")) {
-			return &p.sample.preamble[index]
-		}
+// checkDaylightSaving fails at a line that names daylight saving, whether to affirm or to deny it, if the zone is only the file's statement.
+func (p *planner) checkDaylightSaving(line int64, text string) error {
+	if p.statedZoneName == "" || !daylightSavingPattern.MatchString(strings.Join(splitWords(text), " ")) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("line %d, %.64q, mentions daylight saving, so the times may not be in %s; give --time-zone "+
+		"with a name like Europe/Paris if they follow daylight saving, and otherwise with an offset", line, text, p.statedZoneName)
 }
 
 // planZone sets the zone of local times, and returns its description.
@@ -186,13 +185,15 @@ func (p *planner) planZone() (description string, err error) {
 		return "", nil
 	}
 	tokens, origin := p.findZoneTokens()
-	isUTCColumn := origin == headingOrigin && tokens[0].zone == time.UTC
-	if line := p.findDaylightSavingLine(); line != nil && origin != "" && !isUTCColumn {
-		if flagZone == nil {
-			return "", fmt.Errorf("line %d, %.64q, mentions daylight saving, so the times may not be in %s; give --time-zone "+
-				"with a name like Europe/Paris if they follow daylight saving, and otherwise with an offset", line.line, strings.Join(line.cells, " "), tokens[0].name)
+	if isUTCColumn := origin == headingOrigin && tokens[0].zone == time.UTC; origin != "" && !isUTCColumn {
+		p.statedZoneName = tokens[0].name
+	}
+	for _, above := range p.sample.preamble {
+		if err := p.checkDaylightSaving(above.line, strings.Join(above.cells, " ")); err != nil && flagZone == nil {
+			return "", err
+		} else if err != nil {
+			origin = ""
 		}
-		origin = ""
 	}
 	if flagZone != nil && !p.options.overridesStatedZone {
 		if err := p.checkFlagZone(flagZone, tokens, origin != ""); err != nil {

@@ -129,6 +129,11 @@ func TestLineAboutDaylightSavingNeedsTheZoneFlag(t *testing.T) {
 	}
 	checkLayoutCases(t, []layoutCase{
 		buildZoneCase("# Time zone: UTC+1\n# DST: off\ntime", "UTC+1", "T11:00:00Z"),
+		{name: "after the rows", content: "Time (UTC+1),power\n2024-07-14 12:00,1.5\n# DST: on\n", expected: "mentions daylight saving"},
+		{
+			name: "a skipped comment", content: "Time (UTC+1),power\n2024-03-30 12:00,1.5\n# DST: on\n2024-03-31 12:00,1.5\n",
+			options: Options{SkipComments: true}, expected: "mentions daylight saving",
+		},
 		buildZoneCase("# DST: on\nTime (UTC)", "", "T12:00:00Z"),
 		buildZoneCase("# Time zone: UTC+1\n# Site: Sandstone, daylight sensor\ntime", "", "T11:00:00Z"),
 	})
