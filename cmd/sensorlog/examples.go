@@ -26,6 +26,13 @@ func (*nodeCommand) Help() string {
 	return formatExamples("sensorlog node list", "sensorlog node drain n4", "sensorlog node remove n4 --no-wait")
 }
 
+func (*endSeriesCommand) Help() string {
+	return formatExamples(
+		`sensorlog end-series '{farm="f003",owner="juniper"}' --successor owner=alder`,
+		`sensorlog end-series '{turbine="t00412"}' --successor turbine=t90412 --confirm`,
+	)
+}
+
 func (*tokenCommand) Help() string {
 	return formatExamples(
 		"sensorlog token create --role admin --url https://n1.example.com:8086 --tls-dir certificates/n1.example.com",

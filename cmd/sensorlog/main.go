@@ -23,6 +23,7 @@ type commandLine struct {
 	Directory    directoryCommand    `cmd:"" help:"Show or rebuild the directory that assigns turbines to shards."`
 	Retention    retentionCommand    `cmd:"" help:"Show or change how long readings and rollups are kept."`
 	Delete       deleteCommand       `cmd:"" help:"Delete readings by selector and time range, after a preview."`
+	EndSeries    endSeriesCommand    `cmd:"" help:"End series whose tags have changed, so that their last values do not count beside their successors."`
 	Backup       backupCommand       `cmd:"" help:"Copy a running cluster's data to a directory, incrementally."`
 	Restore      restoreCommand      `cmd:"" help:"Run one node of a new cluster that starts with a backup's data. It takes the flags of server."`
 	Generate     generateCommand     `cmd:"" help:"Print or send the telemetry of a synthetic fleet."`

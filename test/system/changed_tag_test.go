@@ -1,0 +1,62 @@
+package system
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+// Each turbine gives 1,000 kW for one hour, and changes a tag in that hour. The readings alone look like those of two sources.
+func TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 4})
+	node := cluster.Nodes[0]
+	const start = 1_699_920_000
+	var lines strings.Builder
+	for _, change := range []struct {
+		before, after string
+		minute        int
+	}{
+		{"farm=sold,owner=a,turbine=t1", "farm=sold,owner=b,turbine=t1", 30},
+		{"farm=sold,owner=a,turbine=t2", "farm=sold,owner=b,turbine=t2", 41},
+		{"farm=renamed,turbine=t3", "farm=renamed,turbine=t4", 30},
+	} {
+		for minute := range 60 {
+			tags := map[bool]string{true: change.before, false: change.after}[minute < change.minute]
+			fmt.Fprintf(&lines, "m,%s power=1000,state=\"run\" %d000000000\n", tags, start+60*minute)
+		}
+	}
+	requireWrite(t, node, "", lines.String(), http.StatusNoContent)
+	requireEnergy := func(selector string, expected float64) {
+		t.Helper()
+		output, err := node.Run("export", selector, "--group-by", "", "--max-gap", "11m", "--functions", "integral",
+			"--start", fmt.Sprint(start), "--end", fmt.Sprint(start+3600))
+		requireNoError(t, err)
+		var actual float64
+		if _, err := fmt.Sscan(output[strings.LastIndex(output, ",")+1:], &actual); err != nil || math.Abs(actual-expected) > 1e-6 {
+			t.Fatalf("the energy of %s is %q, expected %v", selector, output, expected)
+		}
+	}
+	requireFailure := func(expected string, arguments ...string) {
+		t.Helper()
+		if output, err := node.Run(append([]string{"end-series"}, arguments...)...); err == nil || !strings.Contains(output+err.Error(), expected) {
+			t.Fatalf("end-series %v printed %q (%v), expected a failure with %q", arguments, output, err, expected)
+		}
+	}
+	requireFailure("would end 2 series", `{farm="sold"}`, "--successor", "owner=b")
+	requireFailure("2 series stay open", `{owner="a"}`, "--successor", "owner=c", "--confirm")
+	requireFailure("no series", `{owner="c"}`, "--successor", "owner=b", "--confirm")
+	requireEnergy(`power{turbine="t1"}`, 1000+1000./6)
+	for range 2 {
+		requireCommand(t, node, "end-series", `{farm="sold"}`, "--successor", "owner=b", "--confirm")
+		requireCommand(t, node, "end-series", `{turbine="t3"}`, "--successor", "turbine=t4", "--confirm")
+		requireEnergy(`power{turbine="t1"}`, 1000)
+		requireEnergy(`power{owner="a"}`, 1000*(30+41)/60.)
+		requireEnergy(`power{farm="sold"}`, 2000)
+		requireEnergy(`power{farm="renamed"}`, 1000)
+	}
+}
