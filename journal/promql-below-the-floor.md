@@ -16,10 +16,18 @@ The first version began such a window, and every window of a direction, with the
 A comparison with a model on a real cluster found a minimum from outside the window, and directions that lagged by one reading, so that the dashboard fell back to `avg` after an outage.
 The shards now accept the edges `(start, end]` in both cases. A shard of 0.5.0 refuses them.
 
+## Can a rounded value be silent?
+
+Another model read every branch of `planRoundedReads`: each one that moves an edge adds the warning, and a node with an outdated floor leaves the refusal to the shards.
+The warning could still be lost. An answer lists 10 warnings, chosen at random, so those of `histogram_quantile` displaced it. It is now always listed.
+
+A subquery can still add up rounded windows, as `sum_over_time(present_over_time(x[1m])[1h:1m])` does. That answer has the warning too.
+
 ## Directions
 
 `avg_over_time` gave 180° for 359° and 1°. Sines and cosines of a subquery see only sampled readings, and no rollups. So `direction_over_time` calls the native aggregation.
-It selects the directions itself, because a dashboard cannot know the declared ones. The server's rule for rollups was too wide for that: it includes `yaw_motor_current`. The console's rule is used.
+It selects the directions itself, because a dashboard cannot know the declared ones. The rule of 0.5.0's rollups was too wide for that: it includes `yaw_motor_current`.
+Copies of the console's rule then drifted: rollups missed `nacelle_position`, and PromQL missed `WindDir`. `store.DirectionNames` now serves all three, and rollups keep the wider set too, which 0.5.0 promised.
 
 ## Grafana's "All"
 

@@ -17,5 +17,21 @@ Other markers become a terminator record. Strings are still skipped, as document
 **Cost.** Each replica rebuilds its derived rollups once, whether or not it has markers, at the rate of any rebuild. A series without markers stores no further byte.
 Final rollups that 0.5.0 wrote stay as they are, since their readings are gone.
 
-**Tests.** `TestStalenessMarkerEndsAValue`; `TestSumsAndIntegralsAreWithinTheTolerance`, whose random series have markers, deletions and overwrites;
+## Days that expire during the upgrade
+
+Each replica writes its own final files. One of 0.5.0 omitted the markers and then dropped the readings, so it disagreed with its upgraded peers for good.
+
+| Option | Why not, or why |
+|---|---|
+| Pause retention below format 6 | A controller or a leader of 0.5.0 raises the floors by itself |
+| Omit the markers on all replicas for those days | They would agree on the wrong energy, although one of them had the information |
+| Fetch all final files from the leader once | Years of files, and the leader may be the replica without markers |
+| A field in the info or the manifest | 0.5.0 must read both, and passes files on byte for byte |
+| **A flag in the lowest bits of the median time; a replica asks its peers for flagged files of its unflagged days** | Chosen. Medians were always the odd end of a tick. A rewrite by 0.5.0 loses the markers and the flag together |
+
+A flagged file overrides the others for its days, and only flagged files make it redundant, so no day loses its markers again. The two kinds never merge. The derived rollups of repaired days are rebuilt.
+There is no record that the repair is complete, because a peer may write its file at any later time. A replica with days of 0.5.0 therefore makes one small call per shard every 5 minutes until they expire.
+The same transfer supplies the sums of `nacelle_position`, which became a direction in the same release.
+
+**Tests.** `TestUpgradeFromPreviousRelease` with days that expire meanwhile; `TestStalenessMarkerEndsAValue`; `TestSumsAndIntegralsAreWithinTheTolerance`, whose random series have markers, deletions and overwrites;
 `TestStalenessMarkersEndValuesInEarlierRollups`, on a directory for which 0.5.0 answers 86,420 kWh instead of 1,440.

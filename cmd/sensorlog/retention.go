@@ -64,7 +64,8 @@ func printRetention(status retention.Status) {
 	printPolicy("rollups:", status.Rollups)
 	hasDeclaredDirections := len(status.Directions) > 1 // The first is store.DefaultDirections.
 	if status.Readings.Period != retention.Forever || hasDeclaredDirections {
-		fmt.Println("circular_mean of expired readings is kept only for:", strings.Join(status.Directions, " "))
+		fmt.Println("circular_mean of expired readings is kept only for:",
+			strings.Join(append([]string{"names like wind_direction, yaw_angle or nacelle_position"}, status.Directions[1:]...), "; "))
 		fmt.Println("Declare other series of angles with retention set --directions before their readings expire.")
 	}
 	if status.Warning != "" {

@@ -82,6 +82,8 @@ func testUpgrade(t *testing.T, previousBinary string) {
 	if findSupportedFormat(t, previousBinary) < topology.MinimumFormat {
 		delete(upgrades, "one node at a time")
 		t.Run("one node at a time is refused", func(t *testing.T) { testRefusedRollingUpgrade(t, previousBinary) })
+	} else {
+		t.Run("days expire meanwhile", func(t *testing.T) { testExpiryDuringTheUpgrade(t, previousBinary) })
 	}
 	for name, upgrade := range upgrades {
 		t.Run(name, func(t *testing.T) {

@@ -146,7 +146,7 @@ func (a prometheusAPI) evaluateQuery(ctx context.Context, parameters *prometheus
 	if result.Err != nil {
 		return &evaluationError{result.Err}
 	}
-	warnings, infos := result.Warnings.AsStrings(request.Expression, 10, 10)
+	warnings, infos := promapi.FormatAnnotations(result.Warnings, request.Expression)
 	switch value := result.Value.(type) {
 	case promql.Vector:
 		result.Value, warnings = truncateResult(value, limit, warnings)

@@ -16,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // PromQL has no mean of angles, and its trigonometric functions see neither every reading nor the rollups.
@@ -25,10 +26,6 @@ const (
 	// circularMeanFunction is the circular mean of all elements of a vector.
 	circularMeanFunction = "circular_mean"
 )
-
-// namedDirections follows the rule of the console. store.DefaultDirections also covers values such as yaw_motor_current.
-const namedDirections = `{__name__=~"(?i).*(direction|azimuth|heading|(yaw|nacelle).?(angle|pos)|(^|[^a-z])(dir([^a-z]|$)|yaw$)).*",` +
-	`__name__!~"(?i).*(directional|poss|positive).*"}`
 
 var circularMean = aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionCircularMean}}
 
@@ -93,7 +90,7 @@ func (l *loader) loadDirections(ctx context.Context, matchers []*labels.Matcher,
 	if request.Range, err = windows.ComputeRange(); err != nil {
 		return nil, err
 	}
-	if request.Selectors, err = query.ParseSelectors(append(l.directions.ListSelectors(), namedDirections)); err != nil {
+	if request.Selectors, err = query.ParseSelectors(append(l.directions.ListSelectors(), store.DefaultDirections)); err != nil {
 		return nil, err
 	}
 	for index, direction := range request.Selectors {

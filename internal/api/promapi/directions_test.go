@@ -1,14 +1,18 @@
 package promapi
 
 import (
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 func TestDirectionFunctions(t *testing.T) {
@@ -35,5 +39,24 @@ func TestDirectionFunctions(t *testing.T) {
 		if actual := strings.TrimSpace(result.String()); actual != expected {
 			t.Errorf("%s = %s, expected %s", expression, actual, expected)
 		}
+	}
+}
+
+func TestEveryDirectionNameKeepsItsMeanAfterExpiry(t *testing.T) {
+	directions := strings.Fields("nacelle_position NacellePos nacelle_angle WindDir WindDirAvg DirAvg wind_dir WIND_DIR wind_direction yaw NacelleYaw azimuth")
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	for _, name := range append(strings.Fields("yaw_motor_current bidirectional_flow yaw_positive_limit nadir dirt DIRT nacelle_temperature"), directions...) {
+		for index, value := range []float64{350, 30} {
+			writeReading(cluster, labels.FromStrings("__name__", name, "turbine", "t1", "name", name), int64(index+1)*1e9, row.FloatValue(value))
+		}
+	}
+	cluster.ApplyEverywhere(store.EncodeRetention(day.Nanoseconds(), math.MinInt64))
+	cluster.Compact()
+	result := executeRequest(t, NewEngine(cluster.Services[0]), Request{Expression: `direction_over_time({turbine="t1"}[10m])`, Start: time.Unix(600, 0)})
+	vector, err := result.Vector()
+	if err != nil || len(vector) != len(directions) || slices.ContainsFunc(vector, func(sample promql.Sample) bool {
+		return !slices.Contains(directions, sample.Metric.Get("name")) || !areClose(sample.F, 10, 1e-8)
+	}) {
+		t.Errorf("actual %v (%v), expected 10 for each of %v", vector, err, directions)
 	}
 }

@@ -138,3 +138,19 @@ func checkRoundedWindows(t *testing.T, firstSecond, period int64) {
 		}
 	}
 }
+
+// Each series without a valid le label has a warning of its own, and an answer lists only some warnings.
+func TestOtherWarningsDoNotDisplaceThatOfRounding(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	for index := range 20 * maxAnnotations {
+		writeReading(cluster, labels.FromStrings("__name__", "load", "le", fmt.Sprint("x", index)), 1e9, row.FloatValue(1))
+	}
+	floors := store.Floors{Readings: day.Nanoseconds(), Rollups: math.MinInt64}
+	cluster.ApplyEverywhere(store.EncodeRetention(floors.Readings, floors.Rollups))
+	const expression = `histogram_quantile(0.5, max_over_time(load[1m])) or max(max_over_time(load[1m]))`
+	result := executeRequest(t, NewEngine(cluster.Services[0]), Request{Expression: expression, Floors: floors, Start: time.Unix(300, 0)})
+	warnings, _ := FormatAnnotations(result.Warnings, expression)
+	if result.Err != nil || len(result.Warnings) <= maxAnnotations || strings.Count(strings.Join(warnings, "\n"), "are rounded") != 1 {
+		t.Errorf("actual %q of %d warnings (%v), expected that of rounding among many", warnings, len(result.Warnings), result.Err)
+	}
+}

@@ -3,11 +3,13 @@ package promapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
@@ -21,6 +23,22 @@ const (
 	// maxCrossingWindows bounds the windows of one selector that contain the floor, since each needs a read of its own.
 	maxCrossingWindows = 100
 )
+
+// maxAnnotations is Prometheus's limit on the warnings of an answer, and on its infos.
+const maxAnnotations = 10
+
+var errRounded = errors.New("the edges of windows there are rounded to multiples of 10 minutes")
+
+// FormatAnnotations returns the warnings and the infos of an answer. It never omits the warning that windows were rounded.
+func FormatAnnotations(all annotations.Annotations, expression string) (warnings, infos []string) {
+	warnings, infos = all.AsStrings(expression, maxAnnotations, maxAnnotations)
+	for _, annotation := range all {
+		if errors.Is(annotation, errRounded) && !slices.Contains(warnings, annotation.Error()) {
+			warnings = slices.Insert(warnings, 0, annotation.Error())
+		}
+	}
+	return warnings, infos
+}
 
 // roundableFunctions are those whose result does not grow with the length of the window. A sum or a count would be inflated.
 var roundableFunctions = []aggregate.WindowFunction{
@@ -109,8 +127,8 @@ func (r *rewriter) loadWindows(ctx context.Context, found leaf, load func(contex
 		return load(ctx, found.windows)
 	}
 	if isRounded {
-		r.addAnnotation(fmt.Errorf("only rollups are retained before %s, so the edges of windows there are rounded to multiples of 10 minutes",
-			time.Unix(0, r.loader.floors.Readings).UTC().Format(time.RFC3339)))
+		r.addAnnotation(fmt.Errorf("only rollups are retained before %s, so %w",
+			time.Unix(0, r.loader.floors.Readings).UTC().Format(time.RFC3339), errRounded))
 	}
 	var merged []promql.Series
 	indexesByLabels := map[string]int{}

@@ -164,6 +164,8 @@ type Status struct {
 	Rollups  Policy `json:"rollups"`
 	// Directions selects the series whose circular means outlast their readings.
 	Directions []string `json:"directions"`
+	// DirectionNames is the first element of Directions, for the console.
+	DirectionNames store.NameRule `json:"direction_names"`
 	// Applied is false for a change that removes data and was not confirmed.
 	Applied bool   `json:"applied"`
 	Warning string `json:"warning,omitempty"`
@@ -172,7 +174,7 @@ type Status struct {
 func (s settings) describe() Status {
 	return Status{
 		Readings: describePolicy(s.Readings, s.Floors.Readings), Rollups: describePolicy(s.Rollups, s.Floors.Rollups),
-		Directions: append([]string{store.DefaultDirections}, s.Directions.ListSelectors()...), Applied: true,
+		Directions: append([]string{store.DefaultDirections}, s.Directions.ListSelectors()...), DirectionNames: store.DirectionNames, Applied: true,
 	}
 }
 

@@ -23,6 +23,9 @@ const (
 	callDescribeRollups byte = 7
 )
 
+// callDescribeMarkers needs topology.Format6.
+const callDescribeMarkers byte = 12
+
 // leaseTicks is how long a segment stays pinned without a read, so that an absent follower pins nothing.
 const leaseTicks = 20 * ticksPerSecond
 
@@ -71,6 +74,8 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 		return h.sender.prepareDescribeRollups(g, int64(arguments[0]), 0)
 	case kind == callDescribeRollups && len(arguments) == 2:
 		return h.sender.prepareDescribeRollups(g, int64(arguments[0]), topology.LogIndex(arguments[1]))
+	case kind == callDescribeMarkers && len(arguments)%2 == 1:
+		return h.sender.prepareDescribeMarkers(g, topology.LogIndex(arguments[0]), arguments[1:])
 	case kind == callRead && len(arguments) == 5:
 		return h.sender.prepareRead(g, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4])
 	case kind == callDigest && len(arguments) == 1:

@@ -45,6 +45,8 @@ type groupTransfer struct {
 	// repairIndex is the next index of a damaged range to fetch; repairCount rotates the peers.
 	repairIndex topology.LogIndex
 	repairCount int
+	// markerRepairTick is when startMarkerRepair next asks a peer, markerRepairDelay after the last time.
+	markerRepairTick, markerRepairDelay uint64
 	// failureCount is the number of failed downloads since the last successful one.
 	failureCount int
 	// repairsFromPollingPeers is set before a forced recovery, which would delete their segments.
@@ -62,6 +64,7 @@ type download struct {
 	from               topology.NodeID
 	index              topology.LogIndex
 	isRepair, isUrgent bool
+	isOptional         bool // The sender may have no such file, and then replies with nothing.
 	ctx                context.Context
 	cancel             context.CancelFunc
 	receivedBytes      int64
@@ -169,9 +172,10 @@ func (r *segmentReceiver) startRepair(g *group) {
 	damaged := g.store.DamagedRanges()
 	timestamp, lacksRollups := g.store.FindMissingRollups()
 	if len(damaged) == 0 && !lacksRollups {
+		r.startMarkerRepair(g)
 		return
 	}
-	peers := slices.DeleteFunc(g.core.Membership().Members(), func(id topology.ReplicaID) bool { return id == g.core.ID() })
+	peers := g.listPeers()
 	if len(peers) == 0 {
 		return
 	}
@@ -187,6 +191,10 @@ func (r *segmentReceiver) startRepair(g *group) {
 	}
 	d.index = t.repairIndex
 	r.startDownload(d, g.encodeDescribeCall(callDescribe, uint64(d.index)))
+}
+
+func (g *group) listPeers() []topology.ReplicaID {
+	return slices.DeleteFunc(g.core.Membership().Members(), func(id topology.ReplicaID) bool { return id == g.core.ID() })
 }
 
 // encodeDescribeCall adds the applied index if polling peers may serve the file.
@@ -209,12 +217,12 @@ func (r *segmentReceiver) startDownload(d *download, describeCall []byte) {
 // fetchFile receives and installs the file that the sender describes in reply to describeCall.
 func (r *segmentReceiver) fetchFile(d *download, describeCall []byte) {
 	timeout := transferTimeout
-	if g := d.group; d.isRepair && d.waiting.file == nil && g.transfer.failureCount < len(g.core.Membership().Members())-1 {
+	if g := d.group; d.isOptional || d.isRepair && d.waiting.file == nil && g.transfer.failureCount < len(g.core.Membership().Members())-1 {
 		timeout = firstRepairTimeout
 	}
 	describe := func(call []byte) (store.Descriptor, error) {
 		reply, err := r.callSender(d, call, timeout)
-		if err != nil {
+		if err != nil || d.isOptional && len(reply) == 0 {
 			return store.Descriptor{}, err
 		}
 		decoder := wire.NewDecoder(reply)
@@ -227,7 +235,7 @@ func (r *segmentReceiver) fetchFile(d *download, describeCall []byte) {
 	r.runDownloadStep(d, func() (err error) {
 		d.descriptor, err = describe(describeCall)
 		switch {
-		case err != nil:
+		case err != nil || d.isOptional && d.descriptor.Files == nil:
 		case d.waiting.file != nil:
 			d.file, err = d.waiting.file.BeginNeededRollups(d.descriptor)
 		case d.descriptor.IsRollup():
@@ -237,6 +245,10 @@ func (r *segmentReceiver) fetchFile(d *download, describeCall []byte) {
 		}
 		return err
 	}, func(d *download) {
+		if d.file == nil {
+			r.endDownload(d, nil)
+			return
+		}
 		if received := d.file.Descriptor(); received.Key() != d.descriptor.Key() {
 			d.descriptor, d.isRepair = received, true
 		}
@@ -372,6 +384,7 @@ func (r *segmentReceiver) installRollups(d *download) {
 		return g.store.Install(d.file, store.Position{})
 	}, func(d *download) {
 		g.transfer.isInstallingRollups = false
+		g.transfer.markerRepairTick, g.transfer.markerRepairDelay = 0, 0
 		if d.waiting.file == nil {
 			r.counters.Repairs++
 			r.endDownload(d, nil)

@@ -53,6 +53,22 @@ type RollupInfo struct {
 	sourceTable Extent
 }
 
+// Release 0.5.0 must be able to read every info, so the lowest bits of MedianTime hold a flag. It writes 0 or an odd number there.
+const (
+	medianFlagMask   = 3
+	flagKnowsMarkers = 2
+)
+
+// KnowsMarkers reports whether a final file reflects the staleness markers of all its days.
+func (info *RollupInfo) KnowsMarkers() bool {
+	return info.MedianTime&medianFlagMask == flagKnowsMarkers
+}
+
+// SetKnowsMarkers makes KnowsMarkers true.
+func (info *RollupInfo) SetKnowsMarkers() {
+	info.MedianTime = info.MedianTime&^medianFlagMask | flagKnowsMarkers
+}
+
 // Append appends the encoding of info.
 func (info *RollupInfo) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(info.Level)), uint64(info.Index))

@@ -24,6 +24,9 @@ const (
 // RollupWriter writes one rollup file. The order of calls is: Reset; AddRecords for ascending sources, fields and
 // times; Finish.
 type RollupWriter struct {
+	// KnowsMarkers is set between Reset and Finish; see RollupInfo.KnowsMarkers.
+	KnowsMarkers bool
+
 	info    RollupInfo
 	pages   pageWriter
 	encoder rollup.ChunkEncoder
@@ -58,6 +61,7 @@ type RollupResult struct {
 // Reset starts a rollup file in the empty file. Within each tile of about tileBytes, the chunks of fields with
 // equal names are neighbors. With a tileBytes of 0, those of a source are. See journal/rollup-files.md.
 func (w *RollupWriter) Reset(file vfs.File, header RollupHeader, tileBytes int) {
+	w.KnowsMarkers = false
 	pages := header.describePages()
 	w.pages.reset(file, computeSalt(pages.First, pages.Last.Index))
 	w.info = RollupInfo{RollupHeader: header}
@@ -171,6 +175,9 @@ func (w *RollupWriter) Finish() (RollupResult, error) {
 	w.info.sourceTable = w.pages.writeTable(directory.table, w.pages.write(directory.chunks).Offset)
 	if quantiles := w.sampler.computeQuantiles(); len(quantiles) > 0 {
 		w.info.MedianTime = quantiles[QuantileCount/2]
+	}
+	if w.KnowsMarkers {
+		w.info.SetKnowsMarkers()
 	}
 	w.pages.write(appendTrailer(w.info.Append(nil), 0, rollupFormatVersion, rollupTrailerMagic))
 	err := w.pages.finish()

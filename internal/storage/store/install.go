@@ -83,16 +83,26 @@ func (s *Store) Install(download *Download, applied Position) error {
 }
 
 // installRollups adds a peer's final file. The days that become final by it may hold writes that this replica has
-// not seen, so their derived rollups are rebuilt.
+// not seen, so their derived rollups are rebuilt. So are those of the days that gain staleness markers.
 func (s *Store) installRollups(added *manifest.Rollup) error {
 	// A failure to delete is reported by Merge, which NeedsMerge then requests.
 	defer func() { _ = s.versions.RemoveObsolete() }()
+	var repairedDays segment.TimeSet
 	err := s.versions.CommitRollups(func(next *manifest.RollupSet, current *manifest.Version) {
+		if added.Info.KnowsMarkers() {
+			repairedDays = current.ListDaysWithoutMarkers().Clip(added.Info.Days)
+			next.Invalid = next.Invalid.AddWidened(repairedDays, segment.Day)
+		}
 		next.Invalid = next.Invalid.Add(segment.Intersect(segment.From(current.FinalFloor), segment.Before(added.Info.Days.Max+1)))
 		next.InsertFinal(added)
 	})
 	if err == nil {
 		s.shared.rollupInstalls.Add(1)
+	}
+	if len(repairedDays) > 0 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.cache = nil
 	}
 	return err
 }

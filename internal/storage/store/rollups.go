@@ -10,10 +10,15 @@ type (
 	Scanner = rollups.Scanner
 	// Directions declares the series whose rollups keep the sums of circular means.
 	Directions = rollups.Directions
+	// NameRule selects field names.
+	NameRule = rollups.NameRule
 )
 
-// DefaultDirections selects the series that count as directions without a declaration.
-const DefaultDirections = rollups.DefaultDirections
+// DirectionNames is the rule by which a series counts as a direction without a declaration.
+var DirectionNames = rollups.DirectionNames
+
+// DefaultDirections is DirectionNames as a selector.
+var DefaultDirections = rollups.DefaultDirections
 
 // ErrSplitsRollup refuses a query or a deletion that needs readings of which only rollups are retained.
 var ErrSplitsRollup = rollups.ErrSplitsRollup

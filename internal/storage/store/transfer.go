@@ -119,6 +119,28 @@ func (s *Store) PinRollups(timestamp int64) *PinnedSegment {
 	return nil
 }
 
+// ListDaysWithoutMarkers returns the retained days whose final rollups may omit staleness markers, as those of release 0.5.0 do.
+func (s *Store) ListDaysWithoutMarkers() segment.TimeSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.versions.Current().ListDaysWithoutMarkers()
+}
+
+// PinRollupsWithMarkers returns an intact final rollup file that knows the staleness markers of one of days, and reflects
+// no entry after maxIndex, or nil.
+func (s *Store) PinRollupsWithMarkers(days segment.TimeSet, maxIndex topology.LogIndex) *PinnedSegment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.versions.Current()
+	for _, stored := range current.Rollups.Finals {
+		retained := segment.Intersect(stored.Info.Days, segment.From(current.Floors.Rollups))
+		if stored.Info.KnowsMarkers() && !stored.Damaged() && stored.Info.Index <= maxIndex && days.Overlaps(retained) {
+			return s.pinRollup(stored)
+		}
+	}
+	return nil
+}
+
 // pinSegment requires Store.mutex.
 func (s *Store) pinSegment(stored *manifest.Segment) *PinnedSegment {
 	return s.pinFile(&stored.StoredFile, Descriptor{First: stored.First, Last: stored.Last, FlushSeconds: stored.FlushSeconds})

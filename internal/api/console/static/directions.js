@@ -6,12 +6,12 @@ import { readState } from "./page.js";
 
 /** @import {Labels} from "./api.js" */
 
-/** Narrower than the server's rule for rollups, which also covers values such as yaw_motor_current. */
-const NAME_PATTERN = /direction(?!al)|azimuth|heading|(yaw|nacelle).?(angle|pos(?!s|itive))|(^|[^a-z])(dir([^a-z]|$)|yaw$)/i;
 const MAX_DECLARATION_AGE_MILLISECONDS = 60_000;
 
 /** The series that `retention set --directions` declares: their formatted selectors, and their field names. */
 let declared = { selectors: new Set(), fields: new Set(), fetchTime: -Infinity };
+/** The server's rule by name. @type {{any_case: string, exact_case: string, except: string}} */
+let nameRule;
 
 /** The server evaluates the selector. @param {string} match @param {AbortSignal} signal @returns {Promise<Labels[]>} */
 async function fetchSeries(match, signal) {
@@ -23,16 +23,20 @@ function formatSeriesKey(labels) {
   return formatSelector(Object.fromEntries(Object.entries(labels).sort(([first], [second]) => (first < second ? -1 : 1))));
 }
 
-/** A capital letter after a small one starts a word, as in WindDir. @param {Labels} labels */
+/** @param {Labels} labels */
 function hasDirectionName(labels) {
-  return NAME_PATTERN.test(labels.__name__.replace(/([a-z])([A-Z])/g, "$1_$2"));
+  const matches = (/** @type {string} */ pattern, flags = "") => new RegExp(pattern, flags).test(labels.__name__);
+  return (matches(nameRule.any_case, "i") || matches(nameRule.exact_case)) && !matches(nameRule.except, "i");
 }
 
 /** Must complete before a call of isDirection or isGroupDirection. @param {AbortSignal} signal */
 export async function refreshDeclaration(signal) {
   if (performance.now() - declared.fetchTime < MAX_DECLARATION_AGE_MILLISECONDS) return;
-  /** @type {string[]} The first selector is the server's rule by name. */
-  const selectors = (await fetchJSON("retention", {}, signal)).directions.slice(1);
+  const status = await fetchJSON("retention", {}, signal);
+  nameRule = status.direction_names ?? nameRule;
+  if (!nameRule) throw new Error("A node of release 0.5.0 has answered. Reload the page.");
+  /** @type {string[]} The first selector is the rule by name. */
+  const selectors = status.directions.slice(1);
   const series = (await Promise.all(selectors.map((match) => fetchSeries(match, signal)))).flat();
   declared = { selectors: new Set(series.map(formatSeriesKey)), fields: new Set(series.map((labels) => labels.__name__)), fetchTime: performance.now() };
 }

@@ -80,8 +80,7 @@ func (r *RollupSet) InsertFinal(added *Rollup) {
 	r.Finals = append(r.Finals, added)
 	slices.SortStableFunc(r.Finals, func(left, right *Rollup) int { return cmp.Compare(left.Info.Days.Min, right.Info.Days.Min) })
 	for _, stored := range candidates {
-		days := stored.Info.Days
-		if days.Overlaps(added.Info.Days) && FindFinalGap(r.Finals, days.Min, stored) > days.Max {
+		if stored.Info.Days.Overlaps(added.Info.Days) && r.isRedundant(stored) {
 			r.Finals = slices.DeleteFunc(r.Finals, func(other *Rollup) bool { return other == stored })
 		}
 	}

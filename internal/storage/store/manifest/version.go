@@ -29,6 +29,9 @@ type Version struct {
 	PurgedIndex  topology.LogIndex
 	// FinalFloor is the timestamp below which final rollups have replaced the readings.
 	FinalFloor int64
+	// overridingFinals know staleness markers, and overlap daysWithoutMarkers, the days of the final files that do not.
+	daysWithoutMarkers segment.TimeSet
+	overridingFinals   []*Rollup
 
 	BatchTimes dedup.TimeIndex
 	// TimeBounds[i] is the greatest timestamp of the readings and archives in Segments[:i+1].
@@ -53,6 +56,7 @@ type Version struct {
 func (v *Version) addRollups(rollups *RollupSet) {
 	v.Rollups = rollups
 	v.FinalFloor = rollups.findFinalEnd()
+	v.indexMarkers()
 	v.NewestRollupTimestamp = math.MinInt64
 	for _, stored := range v.Segments {
 		v.Files = append(v.Files, &stored.StoredFile)

@@ -14,9 +14,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
-// DefaultDirections selects the series that count as directions without a declaration.
-const DefaultDirections = `{__name__=~"(?i).*(dir|yaw|heading|azimuth).*"}`
-
 const (
 	// maxDirectionsBytes bounds a declaration, which every segment and its manifest entry repeat.
 	maxDirectionsBytes = 1024
@@ -91,7 +88,7 @@ func (d Directions) ListSelectors() (selectors []string) {
 }
 
 func (d Directions) parseSelectors() ([][]*labels.Matcher, error) {
-	return directionsParser.ParseMetricSelectors(append(d.ListSelectors(), DefaultDirections))
+	return directionsParser.ParseMetricSelectors(append(d.ListSelectors(), DefaultDirections, releasedDirections))
 }
 
 // ParseStoredDirections returns the declaration in segment.Header.Directions, without the selector of replacedFloorFormat.

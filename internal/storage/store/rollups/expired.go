@@ -43,11 +43,11 @@ func (r *Reader) offerExpired(records []rollup.Record, times row.TimeRange, scan
 // sendFinal sends the scanner's field within times from the final rollup files.
 func (r *Reader) sendFinal(times row.TimeRange, scanner *Scanner) error {
 	for remaining := times; remaining.Min <= remaining.Max; {
-		stored := r.version.Rollups.FindFinal(remaining.Min)
+		stored, days := r.version.ChooseFinal(remaining.Min)
 		if stored == nil {
 			return r.versions.ReportMissingRollups(remaining.Min)
 		}
-		buckets := segment.Widen(segment.Intersect(remaining, stored.Info.Days), segment.TenMinutes)
+		buckets := segment.Widen(segment.Intersect(remaining, days), segment.TenMinutes)
 		cursor, chunks, err := r.findChunks(stored, scanner.field, buckets)
 		for i := 0; i < len(chunks) && err == nil; i++ {
 			r.expiredRecords, err = r.appendChunk(r.expiredRecords[:0], cursor, chunks[i], buckets, scanner.Omitted)
@@ -58,7 +58,7 @@ func (r *Reader) sendFinal(times row.TimeRange, scanner *Scanner) error {
 		if err != nil {
 			return err
 		}
-		remaining.Min = stored.Info.Days.Max + 1
+		remaining.Min = days.Max + 1
 	}
 	return nil
 }

@@ -96,13 +96,16 @@ func (j *job) writeFinalRecords(days row.TimeRange) error {
 		}
 		return j.writeRecords(segment.LevelFinal, field, collector.builder.Records)
 	}
-	return j.visitSources(func(selection catalog.Selection) error {
+	err := j.visitSources(func(selection catalog.Selection) error {
 		usesRollups, err := j.reader.beginScan(selection, times, &collector.Scanner)
 		for i := 0; i < len(selection.Fields) && err == nil; i++ {
 			err = copySeries(selection.Fields[i], usesRollups)
 		}
 		return err
 	})
+	// This comes last, because a file that is found damaged meanwhile stops overriding.
+	j.outputs[segment.LevelFinal].writer.KnowsMarkers = !current.ListDaysWithoutMarkers().Overlaps(times)
+	return err
 }
 
 // cleanRollups rewrites a file without what later tombstones hide, unless they name none of its sources.

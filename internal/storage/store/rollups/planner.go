@@ -110,7 +110,7 @@ func (p *Planner) PlanBeforeMerge(current *manifest.Version, inputs []*manifest.
 	if rollups.Directions != current.Directions {
 		return func(j *job) error { return j.versions.CommitRollups(declareDirections) }
 	}
-	for _, files := range append(rollups.Derived[:segment.LevelCount:segment.LevelCount], rollups.Finals) {
+	for _, files := range append(rollups.Derived[:segment.LevelCount:segment.LevelCount], rollups.SplitFinals()...) {
 		if chosen := p.chooseRollupMerge(files, isIdle); chosen != nil {
 			return func(j *job) error { return j.rewriteRollups(chosen) }
 		}

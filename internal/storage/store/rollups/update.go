@@ -313,8 +313,18 @@ func (j *job) rebuildRollups(times row.TimeRange, isInvalid bool) error {
 		if isInvalid { // Final rollups that arrived meanwhile reflect entries that the snapshot lacks.
 			next.Outdated = next.Outdated.Remove(piece)
 			next.Invalid = next.Invalid.Remove(piece).Add(segment.Intersect(segment.From(finalFloor), segment.Before(current.FinalFloor)))
+			next.Invalid = next.Invalid.AddWidened(findRepairedDays(j.version, current), segment.Day)
 		}
 	})
+}
+
+// findRepairedDays returns the days for which current has final files with staleness markers, and earlier had none.
+func findRepairedDays(earlier, current *manifest.Version) segment.TimeSet {
+	days := earlier.ListDaysWithoutMarkers()
+	for _, unchanged := range current.ListDaysWithoutMarkers() {
+		days = days.Remove(unchanged)
+	}
+	return days
 }
 
 func (u *updater) rebuildSource(selection catalog.Selection, times row.TimeRange) error {
