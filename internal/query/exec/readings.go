@@ -66,14 +66,3 @@ func (w *worker) listGapsOfSeries(selection catalog.Selection) error {
 	}
 	return advance(w.plan.Range.Max + 1)
 }
-
-func (w *worker) copyLatest(selection catalog.Selection) error {
-	if w.plan.ListsSilentSeries() {
-		return w.listSilentSeries(selection)
-	}
-	readings, err := w.reader.FindLatestRow(selection, w.plan.Range)
-	if err != nil {
-		return err
-	}
-	return w.encoder.AppendLatestRow(readings)
-}

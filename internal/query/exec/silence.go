@@ -57,7 +57,7 @@ func (w *worker) listSilentSeries(selection catalog.Selection) error {
 		return err
 	}
 	search.silent.Names = w.catalog.ListNames(selection.Source, search.silent.Fields)
-	return w.encoder.AppendLatestRow(&search.silent)
+	return w.writeLatestRow(&search.silent)
 }
 
 func (s *silenceSearch) add(field row.FieldIndex, timestamp int64, reading row.Value) {

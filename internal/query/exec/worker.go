@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/sys/runqueue"
 )
 
@@ -39,13 +40,15 @@ type worker struct {
 	// hasEstimate means that buffers holds the result of reserveBuffers, not a measurement.
 	hasEstimate bool
 	encoder     pages.Encoder
+	latest      latestOutput
 	output      pages.SeriesLock
 
-	task     *shardTask
-	snapshot *store.Snapshot
-	catalog  *catalog.Catalog
-	reader   *store.Reader
-	source   row.SourceID
+	task      *shardTask
+	snapshot  *store.Snapshot
+	catalog   *catalog.Catalog
+	reader    *store.Reader
+	source    row.SourceID
+	sourceKey []byte
 
 	aggregator *aggregator
 	sentTexts  map[string]struct{}
@@ -67,6 +70,8 @@ func (w *worker) run() (err error) {
 	defer w.close(&err)
 	w.encoder.Page = pages.AcquireBuffer()
 	defer func() { pages.ReleaseBuffer(w.encoder.Page) }()
+	w.openLatestOutput()
+	defer w.latest.close()
 	if err = w.pacer.Resume(w.ctx); err != nil {
 		return err
 	}
@@ -74,15 +79,7 @@ func (w *worker) run() (err error) {
 		if err = w.processShard(task); err != nil {
 			return plan.ReportDamagedShard(task.shard, err)
 		}
-		if w.hasEstimate {
-			err = w.measureBuffers()
-		}
-		if err == nil && w.marksParts {
-			err = w.emitPartEnd()
-		}
-		w.releaseTask(task)
-		w.snapshot = nil
-		if err != nil {
+		if err = w.finishShard(task); err != nil {
 			return err
 		}
 	}
@@ -92,6 +89,25 @@ func (w *worker) run() (err error) {
 		}
 	}
 	return w.encoder.EmitPage(false)
+}
+
+// finishShard ends the result of task, and releases it.
+func (w *worker) finishShard(task *shardTask) (err error) {
+	if w.latest.limitBytes > 0 {
+		return w.emitBatch(task)
+	}
+	if w.latest.sink != nil {
+		w.latest.limitBytes = batchStepBytes
+	}
+	if w.hasEstimate {
+		err = w.measureBuffers()
+	}
+	if err == nil && w.marksParts {
+		err = w.emitPartEnd()
+	}
+	w.releaseTask(task)
+	w.snapshot = nil
+	return err
 }
 
 // close must be deferred. It stops the other workers before it unlocks the output of a failed series.
@@ -236,8 +252,8 @@ func (w *worker) processSources(task *shardTask) (err error) {
 		return w.selectSources(w.catalog, w.processSource)
 	}
 	for index := 0; index < len(task.selections) && err == nil; index++ {
-		if w.plan.Operation == plan.OperationLatest && index+1 < len(task.selections) {
-			w.reader.PrefetchLatest(task.selections[index+1].Source)
+		if w.plan.Operation == plan.OperationLatest && index%latest.PrefetchedSources == 0 {
+			w.reader.PrefetchLatest(task.selections[index:])
 		}
 		err = w.processSource(task.selections[index])
 	}
@@ -275,7 +291,8 @@ func (w *worker) processSource(selection catalog.Selection) (err error) {
 
 func (w *worker) beginSource(source row.SourceID) {
 	w.source = source
-	w.encoder.SetSource(w.catalog.SourceKey(source))
+	w.sourceKey = w.catalog.SourceKey(source)
+	w.encoder.SetSource(w.sourceKey)
 }
 
 // finishSource ends a series that spans pages, since other workers wait for that.

@@ -16,6 +16,7 @@ import (
 //   - Streaming: the part outgrew what may be held back. The shard is read again, and a prefixFilter skips what has been delivered.
 //
 // So the result of a shard always equals that of one snapshot, and a part that is held back costs only a copy of its pages.
+// The latest readings of the node's own replica need no pages: the worker holds them back itself, and passes them as one complete batch.
 
 const (
 	// maxSmallAnswerBytes is how much of a node's answer is held back in memory in any case.
@@ -25,6 +26,8 @@ const (
 	// defaultMaxHeldBytes bounds the pages that a cursor holds in memory and in a temporary file.
 	// It applies only where a prefixFilter can take over, and the client gains from an earlier start.
 	defaultMaxHeldBytes = 32 << 20
+	// batchSliceReadings is how much of a pages.LatestBatch the consumer gets in one turn on a core.
+	batchSliceReadings = 4096
 )
 
 var errNotResumable = errors.New("a part that cannot be resumed was too large to hold back")

@@ -13,7 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query/resources"
 )
 
-// stream receives the answer of one node, and passes each part of it to a cursor. It implements pages.Sink.
+// stream receives the answer of one node, and passes each part of it to a cursor. It implements pages.BatchSink.
 type stream struct {
 	*coordinator
 	attempt
@@ -130,20 +130,48 @@ func (s *stream) WritePage(page []byte, unfinished bool) error {
 			return err
 		}
 	}
-	wasSmall := s.receivedBytes <= maxSmallAnswerBytes
-	s.receivedBytes += len(page)
-	if wasSmall && s.receivedBytes > maxSmallAnswerBytes {
-		if err := s.buffers.Grow(resources.StreamingBufferBytes); err != nil {
-			return err
-		}
-		if err := s.finishCompleteParts(); err != nil {
-			return err
-		}
+	if err := s.recordReceived(len(page)); err != nil {
+		return err
 	}
 	if s.holdPage(s.current, page, unfinished) {
 		return nil
 	}
 	return s.streamPage(s.current, page, unfinished)
+}
+
+// AcceptsBatches is false for the retry of a streaming cursor, whose filter takes only pages.
+func (s *stream) AcceptsBatches() bool { return s.relay == nil && s.resumed == nil }
+
+func (s *stream) WriteBatch(shard topology.ShardID, batch *pages.LatestBatch) error {
+	if err := s.recordReceived(batch.SizeBytes()); err != nil {
+		return err
+	}
+	part := s.openCursor([]topology.ShardID{shard})
+	part.isStreaming, part.isComplete = true, true
+	for next := 0; next < batch.CountSources(); {
+		if err := s.runConsumer(part, func() (err error) {
+			next, err = s.decoder.VisitBatch(batch, next, batchSliceReadings)
+			return err
+		}); err != nil {
+			return err
+		}
+		part.output.Unlock()
+	}
+	part.isDelivered = true
+	return nil
+}
+
+// recordReceived charges the buffers of an answer once it is no longer small, and delivers the parts that waited for its end.
+func (s *stream) recordReceived(sizeBytes int) error {
+	wasSmall := s.receivedBytes <= maxSmallAnswerBytes
+	s.receivedBytes += sizeBytes
+	if !wasSmall || s.receivedBytes <= maxSmallAnswerBytes {
+		return nil
+	}
+	if err := s.buffers.Grow(resources.StreamingBufferBytes); err != nil {
+		return err
+	}
+	return s.finishCompleteParts()
 }
 
 func (s *stream) finishCompleteParts() error {

@@ -20,7 +20,7 @@ type Decoder struct {
 
 	Series    Series
 	nameCount int            // Of latest.Names, within a page.
-	inPlace   LatestReadings // Its arrays lie in a local page.
+	inPlace   LatestReadings // Its arrays lie in a LatestBatch.
 	*DecoderBuffers
 }
 
@@ -36,9 +36,6 @@ type DecoderBuffers struct {
 var DecoderBuffersPool = sync.Pool{New: func() any { return new(DecoderBuffers) }}
 
 func (d *Decoder) DecodePage(page []byte) (err error) {
-	if isLocalPage(page) {
-		return d.decodeLocalLatest(page)
-	}
 	decoder := wire.NewDecoder(page)
 	d.nameCount = 0
 	pageNames := make([][]byte, 0, maxPageNameLists)

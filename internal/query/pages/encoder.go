@@ -22,7 +22,7 @@ const (
 	recordReadings              // A chunk of the current series.
 	recordBuckets               // A chunk of the current series.
 	recordText                  // A label name or value.
-	recordLocalLatest           // The only kind of record in its page, which stays within a node; see localLatestHeader.
+	_                           // Unused.
 	recordNames                 // The names of the series in the recordPackedLatest that follow in this page.
 	recordScaledBuckets         // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
 	recordPackedReadings        // Like recordReadings; see packing.go.

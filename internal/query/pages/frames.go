@@ -164,7 +164,7 @@ func ReadAnswer(source io.Reader, sink Sink, onHeader func()) error {
 				onHeader()
 				err = sink.WriteHeader(answer)
 			}
-		case (frameType == framePage || frameType == frameUnfinishedPage) && hasHeader && !isLocalPage(payload):
+		case (frameType == framePage || frameType == frameUnfinishedPage) && hasHeader:
 			err = sink.WritePage(payload, frameType == frameUnfinishedPage)
 		case frameType == frameEnd && hasHeader:
 			_, _ = source.Read(prefix[:]) // Reaching the end of the body lets the connection be reused.

@@ -78,18 +78,3 @@ func TestPeerErrorKeepsTheConnectionReusable(t *testing.T) {
 		}
 	}
 }
-
-func TestLocalPageFromAnotherNodeIsRefused(t *testing.T) {
-	var answer bytes.Buffer
-	_ = writeFrame(&answer, frameHeader, []byte{0, 1, 0})
-	encoder := Encoder{Emit: func(page []byte, _ bool) error { return writeFrame(&answer, framePage, page) }}
-	readings := latest.Row{Names: "\x01f"}
-	readings.AddReading(0, 1, row.IntValue(1))
-	_ = encoder.AppendLatestRow(&readings)
-	_ = encoder.EmitPage(false)
-	_ = writeFrame(&answer, frameEnd, nil)
-	sink := &decodingSink{Decoder{VisitLatest: func(*LatestReadings) error { return nil }}}
-	if err := ReadAnswer(&answer, sink, func() {}); err == nil {
-		t.Error("ReadAnswer accepted a local page, whose lengths the decoder does not check")
-	}
-}

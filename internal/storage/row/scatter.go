@@ -1,15 +1,19 @@
 package row
 
-import "unsafe"
-
-// ScatterNumbers stores each value of a numbered row, with the row's timestamp, at its field index in the parallel
-// arrays, unless the timestamp there is greater or the index is out of range. It stops at the first string.
-// It may overwrite the element after the length of each array, and is faster if all have one.
-// It reports whether it reached the row's end, and whether the row has exactly one value per index.
-func (r Row) ScatterNumbers(timestamps []int64, kinds []Kind, bits []uint64) (isFinished, isDense bool) {
-	if count := len(timestamps); hasScatterKernel && min(cap(timestamps), cap(kinds), cap(bits)) > count {
-		return scatterNumbers(r, unsafe.SliceData(timestamps), unsafe.SliceData(kinds), unsafe.SliceData(bits), count)
+// ScatterNumbers stores each value of a numbered row, with the row's timestamp, at index slots[field] of the parallel arrays,
+// unless the timestamp there is greater. It stops at the first string. The last element of slots stands for every field from
+// its index on. It must be the last index of the arrays, which takes the discarded values, and no other element may exceed it.
+// ScatterNumbers reports whether it reached the row's end, and whether the row has exactly the fields below len(slots) - 1.
+func (r Row) ScatterNumbers(slots []uint32, timestamps []int64, kinds []Kind, bits []uint64) (isFinished, isDense bool) {
+	count := len(slots) - 1
+	if hasScatterKernel && int(slots[count]) < min(len(timestamps), len(kinds), len(bits)) {
+		return scatterNumbers(r, &slots[0], &timestamps[0], &kinds[0], &bits[0], count)
 	}
+	return r.scatterPortably(slots, timestamps, kinds, bits)
+}
+
+func (r Row) scatterPortably(slots []uint32, timestamps []int64, kinds []Kind, bits []uint64) (isFinished, isDense bool) {
+	count := uint64(len(slots) - 1)
 	timestamp := r.Timestamp()
 	field := uint64(0)
 	hasJump := false
@@ -26,10 +30,10 @@ func (r Row) ScatterNumbers(timestamps []int64, kinds []Kind, bits []uint64) (is
 			hasJump = true
 			continue
 		}
-		if field < uint64(len(timestamps)) && timestamps[field] <= timestamp {
-			timestamps[field], kinds[field], bits[field] = timestamp, kind, toBits(kind, payload)
+		if slot := slots[min(field, count)]; timestamps[slot] <= timestamp {
+			timestamps[slot], kinds[slot], bits[slot] = timestamp, kind, toBits(kind, payload)
 		}
 		field++
 	}
-	return true, !hasJump && field == uint64(len(timestamps))
+	return true, !hasJump && field == count
 }

@@ -4,6 +4,6 @@ package row
 
 var hasScatterKernel = false
 
-func scatterNumbers(Row, *int64, *Kind, *uint64, int) (bool, bool) {
+func scatterNumbers(Row, *uint32, *int64, *Kind, *uint64, int) (bool, bool) {
 	panic("scatterNumbers requires hasScatterKernel")
 }

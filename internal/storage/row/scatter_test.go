@@ -10,10 +10,17 @@ func TestScatterNumbersEqualsCursor(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for iteration := range 5000 {
 		count := random.IntN(12)
-		capacity := count + iteration%2 // Without a spare element, the portable loop runs.
-		timestamps := make([]int64, count, capacity)
-		kinds := make([]Kind, count, capacity)
-		bits := make([]uint64, count, capacity)
+		slots := make([]uint32, count+1)
+		for field, slot := range random.Perm(count) {
+			slots[field] = uint32(slot)
+			if random.IntN(8) == 0 {
+				slots[field] = uint32(count)
+			}
+		}
+		slots[count] = uint32(count)
+		timestamps := make([]int64, count+1)
+		kinds := make([]Kind, count+1)
+		bits := make([]uint64, count+1)
 		for index := range timestamps {
 			timestamps[index] = random.Int64N(4) - 2
 		}
@@ -39,15 +46,17 @@ func TestScatterNumbersEqualsCursor(t *testing.T) {
 		expectedKinds := slices.Clone(kinds)
 		expectedBits := slices.Clone(bits)
 		for values := Row(encoded).Values(); values.Next() && values.Value.Kind != KindString; {
-			if field := int(values.Field); field < count && expectedTimestamps[field] <= 0 {
-				expectedTimestamps[field] = 0
-				expectedKinds[field] = values.Value.Kind
-				expectedBits[field] = values.Value.Bits
+			if slot := slots[min(int(values.Field), count)]; expectedTimestamps[slot] <= 0 {
+				expectedTimestamps[slot] = 0
+				expectedKinds[slot] = values.Value.Kind
+				expectedBits[slot] = values.Value.Bits
 			}
 		}
-		actualFinished, actualDense := Row(encoded).ScatterNumbers(timestamps, kinds, bits)
+		scatter := []func([]uint32, []int64, []Kind, []uint64) (bool, bool){Row(encoded).ScatterNumbers, Row(encoded).scatterPortably}[iteration%2]
+		actualFinished, actualDense := scatter(slots, timestamps, kinds, bits)
 		if actualFinished != isFinished || actualDense != (isFinished && isDense && valueCount == count) ||
-			!slices.Equal(timestamps, expectedTimestamps) || !slices.Equal(kinds, expectedKinds) || !slices.Equal(bits, expectedBits) {
+			!slices.Equal(timestamps[:count], expectedTimestamps[:count]) || !slices.Equal(kinds[:count], expectedKinds[:count]) ||
+			!slices.Equal(bits[:count], expectedBits[:count]) {
 			t.Fatalf("row %x gives %v, %v, %v, %v, %v, expected %v, %v, %v", encoded, actualFinished, actualDense, timestamps, kinds, bits,
 				expectedTimestamps, expectedKinds, expectedBits)
 		}

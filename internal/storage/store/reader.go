@@ -85,5 +85,5 @@ func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange)
 	return r.latest.FindRow(selection, times)
 }
 
-// PrefetchLatest announces that the call of FindLatestRow after the next will be for source.
-func (r *Reader) PrefetchLatest(source row.SourceID) { r.latest.Prefetch(source) }
+// PrefetchLatest announces the next calls of FindLatestRow, up to latest.PrefetchedSources. selections must not be empty.
+func (r *Reader) PrefetchLatest(selections []catalog.Selection) { r.latest.Prefetch(selections) }

@@ -13,7 +13,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/cache"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
-	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 )
 
 // maxIdleFlushes is the number of flushes that keep an entry current after its last query.
@@ -41,24 +40,6 @@ type block struct {
 func (c Cache) recordGrowth(source row.SourceID, owner *block, growthBytes int64) {
 	if growthBytes != 0 {
 		cache.Resize(c.blocks, source/blockSources, owner, int64(unsafe.Sizeof(*owner))+owner.arrayBytes.Add(growthBytes))
-	}
-}
-
-// prefetchEntry starts to load the entry of source into the processor's cache.
-func (c Cache) prefetchEntry(source row.SourceID) {
-	owner, isFound := c.blocks.Get(source / blockSources)
-	if !isFound {
-		return
-	}
-	index := source % blockSources
-	if index+1 < blockSources {
-		prefetch.Bytes(unsafe.Pointer(&owner.entries[index+1]), int(unsafe.Sizeof(owner.entries[0])))
-	}
-	current := &owner.entries[index]
-	isLocked := current.mutex.TryLock()
-	if isLocked {
-		current.prefetchArrays()
-		current.mutex.Unlock()
 	}
 }
 

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	fieldBytes         = 21 // A timestamp, the bits, an index and a kind.
+	readingBytes       = 17 // A timestamp, the bits and a kind.
+	indexBytes         = 4
 	maxPrefetchedBytes = 4 << 10
 	// Past maxOverwrittenTextBytes an entry is rebuilt by a search, which drops the text of overwritten strings.
 	maxOverwrittenTextBytes = 4 << 10
@@ -24,10 +25,12 @@ const (
 // KindAbsent marks a field without a value.
 const KindAbsent row.Kind = math.MaxUint8
 
-// Readings holds one reading per field index of a source. The timestamp of a value of KindAbsent is the least one.
-type Readings struct {
-	Timestamps []int64
-	Values     codec.Column
+// readings holds the readings of some fields of a source in the order of their names, so that a query copies them as memory.
+// The timestamp of a value of KindAbsent is the least one. The last element of each array takes the values of the other fields.
+type readings struct {
+	slots      []uint32 // The index of each field's reading, and then the last index.
+	timestamps []int64
+	values     codec.Column
 }
 
 // Row holds the latest reading of some fields of one source, as parallel arrays that ascend by field name.
@@ -38,16 +41,26 @@ type Row struct {
 	Values     codec.Column
 	// NewerFields lists the fields that Cache.copyRow left at KindAbsent.
 	NewerFields []row.FieldIndex
+
+	// ownFields keeps the memory of Fields while that is an entry's list.
+	ownFields    []row.FieldIndex
+	sharesFields bool
 }
 
 // Reset empties r and keeps its memory.
 func (r *Row) Reset() {
+	if r.sharesFields {
+		r.Fields, r.sharesFields = r.ownFields, false
+	}
 	r.Fields = r.Fields[:0]
 	r.Names = ""
 	r.Timestamps = r.Timestamps[:0]
 	r.Values.Reset()
 	r.NewerFields = r.NewerFields[:0]
 }
+
+// HasCachedNames reports whether the memory of Names is that of an entry of the cache.
+func (r *Row) HasCachedNames() bool { return r.sharesFields }
 
 // AddReading appends the reading of field.
 func (r *Row) AddReading(field row.FieldIndex, timestamp int64, value row.Value) {
@@ -62,21 +75,24 @@ type entry struct {
 	// The entry reflects all rows through position and none after limit. They differ only after an incomplete update.
 	position, limit memtable.Position
 	floor           int64 // A retention entry raises it without changing position.
-	Readings
-	// subset lists the fields that Readings is right for, in ascending order. If it is nil, those are all
-	// that the source had at position.
+	readings
+	// bounds contains the timestamp of every tracked field, if isBounded. No field is then absent.
+	bounds row.TimeRange
+	// subset lists the tracked fields in ascending order. If it is nil, those are all that the source had at position.
 	subset         []row.FieldIndex
-	sortedFields   []row.FieldIndex // The same fields, by name.
+	sortedFields   []row.FieldIndex // The same fields, by name. The elements never change.
 	names          catalog.NameList
 	namesHandle    unique.Handle[catalog.NameList] // It lets other entries share names.
-	wasDense       bool                            // The last applied row had every field.
+	isBounded      bool
+	wasDense       bool // The last applied row had every field.
 	idleFlushCount uint8
 }
 
-func (e *entry) countFields() int { return len(e.Timestamps) }
+// countFields returns the number of field indexes that the source had at the last search.
+func (e *entry) countFields() int { return max(0, len(e.slots)-1) }
 
 func (e *entry) estimateBytes() int64 {
-	return int64(fieldBytes*e.countFields() + cap(e.Values.Text) + 4*cap(e.subset))
+	return int64(readingBytes*len(e.timestamps) + cap(e.values.Text) + indexBytes*(len(e.slots)+cap(e.sortedFields)+cap(e.subset)))
 }
 
 // applyNewRows applies the source's rows after the entry's position, in place. If it reports false, it may have applied some of them.
@@ -96,9 +112,10 @@ func (e *entry) applyNewRows(reader *Reader, source row.SourceID) bool {
 func (e *entry) applyRows(rows []row.Row) (isApplied, areDense bool) {
 	areDense = true
 	for _, encoded := range rows {
-		if len(e.Values.Text) > maxOverwrittenTextBytes {
+		if len(e.values.Text) > maxOverwrittenTextBytes {
 			return false, false
 		}
+		e.bounds.Max = max(e.bounds.Max, encoded.Timestamp())
 		e.wasDense = e.applyRow(encoded)
 		areDense = areDense && e.wasDense
 	}
@@ -106,46 +123,53 @@ func (e *entry) applyRows(rows []row.Row) (isApplied, areDense bool) {
 }
 
 // applyRow overwrites the readings that are not after encoded. It reports whether encoded has every field.
-func (r *Readings) applyRow(encoded row.Row) (isDense bool) {
-	isFinished, isDense := encoded.ScatterNumbers(r.Timestamps, r.Values.Kinds, r.Values.Bits)
+func (r *readings) applyRow(encoded row.Row) (isDense bool) {
+	isFinished, isDense := encoded.ScatterNumbers(r.slots, r.timestamps, r.values.Kinds, r.values.Bits)
 	if isFinished {
 		return isDense
 	}
 	timestamp := encoded.Timestamp()
 	count := 0
 	isOrdered := true
+	fieldCount := len(r.slots) - 1
 	for values := encoded.Values(); values.Next(); count++ {
-		field := int(values.Field)
-		isOrdered = isOrdered && field == count
-		if field >= len(r.Timestamps) || timestamp < r.Timestamps[field] {
+		isOrdered = isOrdered && int(values.Field) == count
+		slot := r.slots[min(int(values.Field), fieldCount)]
+		if slot == r.slots[fieldCount] || timestamp < r.timestamps[slot] {
 			continue
 		}
-		r.Timestamps[field] = timestamp
-		r.Values.Kinds[field] = values.Value.Kind
-		r.Values.Bits[field] = values.Value.Bits
+		r.timestamps[slot] = timestamp
+		r.values.Kinds[slot] = values.Value.Kind
+		r.values.Bits[slot] = values.Value.Bits
 		if values.Value.Kind == row.KindString {
-			r.Values.Bits[field] = r.Values.AppendText(values.Value.Text)
+			r.values.Bits[slot] = r.values.AppendText(values.Value.Text)
 		}
 	}
-	return isOrdered && count == len(r.Timestamps)
+	return isOrdered && count == fieldCount
 }
 
-// allocateArrays moves the arrays that have an element per field to one block of memory, which a query loads as a whole.
-func (e *entry) allocateArrays(capacity int) {
-	words := make([]uint64, (fieldBytes*capacity+7)/8)
-	rest := unsafe.Pointer(&words[2*capacity])
-	e.Timestamps = append(unsafe.Slice((*int64)(unsafe.Pointer(&words[0])), capacity)[:0], e.Timestamps...)
-	e.Values.Bits = append(words[capacity:capacity:2*capacity], e.Values.Bits...)
-	e.sortedFields = append(unsafe.Slice((*row.FieldIndex)(rest), capacity)[:0], e.sortedFields...)
-	e.Values.Kinds = append(unsafe.Slice((*row.Kind)(unsafe.Add(rest, capacity*int(unsafe.Sizeof(row.FieldIndex(0))))), capacity)[:0], e.Values.Kinds...)
+// allocateReadings returns undefined readings of sortedFields, in one block of memory, which a query loads as a whole.
+func allocateReadings(sortedFields []row.FieldIndex, fieldCount int) readings {
+	length := len(sortedFields) + 1
+	words := make([]uint64, (readingBytes*length+indexBytes*(fieldCount+1)+7)/8)
+	rest := unsafe.Pointer(&words[2*length])
+	allocated := readings{
+		slots:      unsafe.Slice((*uint32)(rest), fieldCount+1),
+		timestamps: unsafe.Slice((*int64)(unsafe.Pointer(&words[0])), length),
+		values:     codec.Column{Bits: words[length : 2*length], Kinds: unsafe.Slice((*row.Kind)(unsafe.Add(rest, indexBytes*(fieldCount+1))), length)},
+	}
+	for field := range allocated.slots {
+		allocated.slots[field] = uint32(len(sortedFields))
+	}
+	for slot, field := range sortedFields {
+		allocated.slots[field] = uint32(slot)
+	}
+	return allocated
 }
 
 // prefetchArrays requires the mutex.
 func (e *entry) prefetchArrays() {
-	if len(e.sortedFields) > 0 {
-		prefetch.Bytes(unsafe.Pointer(unsafe.SliceData(e.Timestamps)), min(fieldBytes*cap(e.Timestamps), maxPrefetchedBytes))
-		prefetch.Bytes(unsafe.Pointer(unsafe.StringData(string(e.names))), min(len(e.names), maxPrefetchedBytes))
-	}
+	prefetch.Bytes(unsafe.Pointer(unsafe.SliceData(e.timestamps)), min(readingBytes*len(e.timestamps)+indexBytes*len(e.slots), maxPrefetchedBytes))
 }
 
 // tracksFields reports whether the entry needs only new rows to answer for fields, of a source that now has fieldCount.
@@ -159,15 +183,12 @@ func (e *entry) tracksFields(fields []row.FieldIndex, fieldCount int) bool {
 	})
 }
 
-// searchLayers updates the entry from any layers, and makes it track selection.
+// searchLayers updates the entry from any layers, and makes it track selection. After an error it is unchanged.
 func (e *entry) searchLayers(reader *Reader, selection catalog.Selection, fieldCount int) error {
-	subset := e.subset
+	subset, position, known := e.subset, e.position, e.readings
 	isComplete := subset == nil && len(e.sortedFields) > 0
 	if !isComplete && !e.tracksFields(selection.Fields, fieldCount) { // The added fields need all layers.
-		var start memtable.Position
-		e.position = start
-		e.Timestamps = e.Timestamps[:0]
-		e.Values.Reset()
+		position, known = memtable.Position{}, readings{}
 		subset = slices.Compact(slices.Sorted(slices.Values(slices.Concat(subset, selection.Fields))))
 		if isWideSelection(catalog.Selection{Fields: subset}, fieldCount) {
 			subset = nil
@@ -177,84 +198,64 @@ func (e *entry) searchLayers(reader *Reader, selection catalog.Selection, fieldC
 	if subset == nil {
 		selection.Fields = catalog.ListFields(fieldCount)
 	}
-	e.extendArrays(fieldCount)
-	if err := reader.updateReadings(selection, e.position, &e.Readings); err != nil {
+	search := &reader.search
+	reader.layers.BeginSource(selection)
+	search.begin(selection.Fields, row.TimeRange{Min: reader.readingsFloor, Max: row.AllTime.Max})
+	defer search.begin(nil, search.times)
+	search.loadCandidates(&known)
+	if err := reader.searchLayers(position); err != nil {
 		return err
 	}
-	e.subset = subset
 	if len(selection.Fields) > len(e.sortedFields) {
 		// The entry keeps the order, and few wide sources have equal names in an equal order, so the NameOrderCache would only fill up.
 		order := computeNameOrder(reader.listNames(selection), len(selection.Fields))
-		e.sortedFields = e.sortedFields[:0]
-		for _, index := range order.indexes {
-			e.sortedFields = append(e.sortedFields, selection.Fields[index])
+		for rank, index := range order.indexes {
+			order.indexes[rank] = selection.Fields[index]
 		}
+		e.sortedFields = order.indexes
 		e.namesHandle = unique.Make(order.names)
 		e.names = e.namesHandle.Value()
+		e.readings = allocateReadings(e.sortedFields, fieldCount)
 	}
-	e.floor = reader.readingsFloor
+	search.storeCandidates(&e.readings)
+	e.subset, e.floor, e.isBounded = subset, reader.readingsFloor, false
 	return nil
 }
 
-// extendArrays adds absent readings up to fieldCount.
-func (e *entry) extendArrays(fieldCount int) {
-	if fieldCount >= cap(e.Timestamps) {
-		e.allocateArrays(fieldCount + 1) // Row.ScatterNumbers uses one more element.
-	}
-	for e.countFields() < fieldCount {
-		e.Timestamps = append(e.Timestamps, math.MinInt64)
-		e.Values.Append(row.Value{Kind: KindAbsent})
-	}
-}
-
+// copyReadings fills the empty dst.
 func (e *entry) copyReadings(dst *Row, fields []row.FieldIndex, times row.TimeRange) {
-	if len(fields) == len(e.sortedFields) {
-		isCopied := e.copyCompleteRow(dst, times)
-		if isCopied {
-			return
-		}
+	if count := len(e.sortedFields); len(fields) == count && e.isWithin(times) {
+		dst.ownFields, dst.Fields, dst.sharesFields = dst.Fields, e.sortedFields, true
+		dst.Names = e.names
+		dst.Timestamps = append(dst.Timestamps, e.timestamps[:count]...)
+		dst.Values.Kinds = append(dst.Values.Kinds, e.values.Kinds[:count]...)
+		dst.Values.Bits = append(dst.Values.Bits, e.values.Bits[:count]...)
+		dst.Values.Text = append(dst.Values.Text, e.values.Text...)
+		return
 	}
-	for _, field := range e.sortedFields {
+	for slot, field := range e.sortedFields {
 		if len(fields) < len(e.sortedFields) {
 			if _, isSelected := slices.BinarySearch(fields, field); !isSelected {
 				continue
 			}
 		}
-		switch timestamp := e.Timestamps[field]; {
-		case e.Values.Kinds[field] == KindAbsent || timestamp < times.Min:
+		switch timestamp := e.timestamps[slot]; {
+		case e.values.Kinds[slot] == KindAbsent || timestamp < times.Min:
 		case timestamp > times.Max:
 			dst.AddReading(field, timestamp, row.Value{Kind: KindAbsent})
 			dst.NewerFields = append(dst.NewerFields, field)
 		default:
-			dst.AddReading(field, timestamp, e.Values.Value(int(field)))
+			dst.AddReading(field, timestamp, e.values.Value(slot))
 		}
 	}
 }
 
-// copyCompleteRow fills the empty dst, unless a field lacks a reading within times.
-func (e *entry) copyCompleteRow(dst *Row, times row.TimeRange) bool {
-	count := len(e.sortedFields)
-	timestamps := slices.Grow(dst.Timestamps, count)[:count]
-	kinds := slices.Grow(dst.Values.Kinds, count)[:count]
-	bits := slices.Grow(dst.Values.Bits, count)[:count]
-	storedTimestamps := e.Timestamps
-	storedKinds := e.Values.Kinds[:len(storedTimestamps)]
-	storedBits := e.Values.Bits[:len(storedTimestamps)]
-	for index, field := range e.sortedFields {
-		timestamp := storedTimestamps[field]
-		kind := storedKinds[field]
-		if kind == KindAbsent || !times.Contains(timestamp) {
-			return false
-		}
-		timestamps[index] = timestamp
-		kinds[index] = kind
-		bits[index] = storedBits[field]
+// isWithin reports whether every tracked field has a reading within times.
+func (e *entry) isWithin(times row.TimeRange) bool {
+	if !e.isBounded || e.bounds.Min < times.Min || e.bounds.Max > times.Max { // New rows leave the bounds wider than necessary.
+		count := len(e.sortedFields)
+		e.bounds = row.TimeRange{Min: slices.Min(e.timestamps[:count]), Max: slices.Max(e.timestamps[:count])}
+		e.isBounded = !slices.Contains(e.values.Kinds[:count], KindAbsent)
 	}
-	dst.Fields = append(dst.Fields, e.sortedFields...)
-	dst.Names = e.names
-	dst.Timestamps = timestamps
-	dst.Values.Kinds = kinds
-	dst.Values.Bits = bits
-	dst.Values.Text = append(dst.Values.Text, e.Values.Text...)
-	return true
+	return e.isBounded && times.Min <= e.bounds.Min && e.bounds.Max <= times.Max
 }

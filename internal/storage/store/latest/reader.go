@@ -128,13 +128,6 @@ func (r *Reader) FindRow(selection catalog.Selection, times row.TimeRange) (*Row
 	return result, nil
 }
 
-// Prefetch announces that the call of FindRow after the next will be for source.
-func (r *Reader) Prefetch(source row.SourceID) {
-	if r.cache != nil {
-		r.cache.prefetchEntry(source)
-	}
-}
-
 // AdvanceCache moves the recently used entries past the memtable that starts at log index first, before its flush drops it.
 func (r *Reader) AdvanceCache(first topology.LogIndex) { r.cache.advanceEntries(r, first) }
 

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
@@ -61,27 +60,16 @@ func (r *Reader) listMemtableRows(view *memtable.View, newest, last uint32, skip
 	return true
 }
 
-// updateReadings lays the source's readings after a position over those of the selected fields in readings,
-// which must have an element for each. The other fields become absent.
-func (r *Reader) updateReadings(selection catalog.Selection, after memtable.Position, readings *Readings) error {
-	search := &r.search
-	r.layers.BeginSource(selection)
-	search.begin(selection.Fields, row.TimeRange{Min: r.readingsFloor, Max: row.AllTime.Max})
-	defer search.begin(nil, search.times)
-	search.loadCandidates(readings)
-	if err := r.searchLayers(after); err != nil {
-		return err
-	}
-	search.storeCandidates(readings)
-	return nil
-}
-
 // loadCandidates starts the search from cached readings. A newer layer wins at an equal timestamp,
 // so each candidate has a timestamp one nanosecond earlier until storeCandidates.
-func (l *latestSearch) loadCandidates(readings *Readings) {
+func (l *latestSearch) loadCandidates(known *readings) {
 	for index, field := range l.fields {
-		timestamp := readings.Timestamps[field]
-		kind := readings.Values.Kinds[field]
+		if int(field) >= len(known.slots)-1 {
+			break
+		}
+		slot := known.slots[field]
+		timestamp := known.timestamps[slot]
+		kind := known.values.Kinds[slot]
 		if kind == KindAbsent || timestamp < l.times.Min {
 			continue
 		}
@@ -90,19 +78,20 @@ func (l *latestSearch) loadCandidates(readings *Readings) {
 		candidate.found = timestamp != row.AllTime.Min
 		candidate.timestamp = timestamp - 1
 		candidate.value.Kind = kind
-		candidate.value.Bits = readings.Values.Bits[field]
+		candidate.value.Bits = known.values.Bits[slot]
 		if kind == row.KindString {
-			candidate.value = l.copyText(readings.Values.Value(int(field)))
+			candidate.value = l.copyText(known.values.Value(int(slot)))
 		}
 	}
 }
 
-func (l *latestSearch) storeCandidates(readings *Readings) {
-	values := &readings.Values
+// storeCandidates replaces the content of dst, which must track the searched fields.
+func (l *latestSearch) storeCandidates(dst *readings) {
+	values := &dst.values
 	values.Text = values.Text[:0]
-	for field := range readings.Timestamps {
-		readings.Timestamps[field] = row.AllTime.Min
-		values.Kinds[field] = KindAbsent
+	for slot := range dst.timestamps {
+		dst.timestamps[slot] = row.AllTime.Min
+		values.Kinds[slot] = KindAbsent
 	}
 	for index, field := range l.fields {
 		candidate := &l.candidates[index]
@@ -113,11 +102,12 @@ func (l *latestSearch) storeCandidates(readings *Readings) {
 		if !candidate.found {
 			continue
 		}
-		readings.Timestamps[field] = candidate.timestamp
-		values.Kinds[field] = candidate.value.Kind
-		values.Bits[field] = candidate.value.Bits
+		slot := dst.slots[field]
+		dst.timestamps[slot] = candidate.timestamp
+		values.Kinds[slot] = candidate.value.Kind
+		values.Bits[slot] = candidate.value.Bits
 		if candidate.value.Kind == row.KindString {
-			values.Bits[field] = values.AppendText(candidate.value.Text)
+			values.Bits[slot] = values.AppendText(candidate.value.Text)
 		}
 	}
 }

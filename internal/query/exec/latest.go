@@ -1,0 +1,87 @@
+package exec
+
+import (
+	"github.com/juniper-grid/sensorlog/internal/query/pages"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/query/resources"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
+)
+
+const (
+	// A batch gets its first batchStepBytes in any case, and further steps from spare memory.
+	batchStepBytes = 128 << 10
+	// maxBatchBytes covers a shard's part of a farm's panel.
+	maxBatchBytes = 4 << 20
+)
+
+// latestOutput collects the latest readings of a shard for a coordinator on the same node. That gets them only once
+// the shard has been read to its end, so a failure before then leaves it nothing to take back.
+type latestOutput struct {
+	sink  pages.BatchSink // Nil if the execution writes only pages.
+	batch *pages.LatestBatch
+	// limitBytes is the size up to which batch may grow. It is 0 once the current shard has outgrown it, and is written as pages.
+	limitBytes int
+	memory     resources.SpareCharge
+}
+
+func (w *worker) openLatestOutput() {
+	if sink, isLocal := w.sink.(pages.BatchSink); isLocal && w.plan.Operation == plan.OperationLatest && sink.AcceptsBatches() {
+		w.latest = latestOutput{sink, pages.AcquireLatestBatch(), batchStepBytes, resources.SpareCharge{Budget: w.executor.budget}}
+	}
+}
+
+func (o *latestOutput) close() {
+	if o.sink != nil {
+		o.batch.Release()
+		o.memory.Release()
+	}
+}
+
+// reserveBytes reports whether the batch has room for growthBytes.
+func (o *latestOutput) reserveBytes(growthBytes int) bool {
+	for sizeBytes := o.batch.SizeBytes() + growthBytes; o.limitBytes < sizeBytes; o.limitBytes += batchStepBytes {
+		if sizeBytes > maxBatchBytes || !o.memory.TryGrow(batchStepBytes) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *worker) copyLatest(selection catalog.Selection) error {
+	if w.plan.ListsSilentSeries() {
+		return w.listSilentSeries(selection)
+	}
+	readings, err := w.reader.FindLatestRow(selection, w.plan.Range)
+	if err != nil {
+		return err
+	}
+	return w.writeLatestRow(readings)
+}
+
+// writeLatestRow adds the readings of the current source to the result.
+func (w *worker) writeLatestRow(readings *latest.Row) error {
+	if output := &w.latest; output.limitBytes > 0 {
+		if output.reserveBytes(pages.MeasureRow(w.sourceKey, readings)) {
+			output.batch.AddRow(w.sourceKey, readings)
+			return nil
+		}
+		output.limitBytes = 0
+		output.memory.Release()
+		if err := w.encoder.MoveBatch(output.batch); err != nil {
+			return err
+		}
+	}
+	return w.encoder.AppendLatestRow(readings)
+}
+
+// emitBatch passes on the result of the shard that has just been read, and releases task before that can block.
+func (w *worker) emitBatch(task *shardTask) error {
+	w.releaseTask(task)
+	w.snapshot = nil
+	if w.marksParts {
+		w.startPinWatch()
+	}
+	defer w.latest.batch.Reset()
+	return w.writeOutput(false, func() error { return w.latest.sink.WriteBatch(task.shard, w.latest.batch) })
+}

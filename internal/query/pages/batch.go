@@ -1,0 +1,135 @@
+package pages
+
+import (
+	"sync"
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
+	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
+)
+
+const (
+	// maxPooledBatchReadings bounds the batches that latestBatchPool keeps.
+	maxPooledBatchReadings = 1 << 16
+	maxPrefetchedNameBytes = 4 << 10
+)
+
+// BatchSink is the Sink of a query that its own node coordinates.
+type BatchSink interface {
+	Sink
+	// AcceptsBatches reports whether WriteBatch may take the place of a shard's pages and marks.
+	AcceptsBatches() bool
+	// WriteBatch passes the complete result of shard.
+	WriteBatch(shard topology.ShardID, batch *LatestBatch) error
+}
+
+// LatestBatch holds the latest readings of one shard for the coordinator on the same node, which visits them in place.
+// It refers to no snapshot, and to each list of names without a copy.
+type LatestBatch struct {
+	sources    []batchSource
+	timestamps []int64
+	bits       []uint64
+	kinds      []row.Kind
+	text       []byte // The key and then the strings of each source.
+	nameBytes  int    // Of the lists that may be the batch's alone.
+}
+
+// batchSource locates a source in the arrays of its batch.
+type batchSource struct {
+	names                               catalog.NameList
+	start, end, keyStart, keyEnd, limit uint32
+}
+
+var latestBatchPool = sync.Pool{New: func() any { return new(LatestBatch) }}
+
+// AcquireLatestBatch returns an empty batch.
+func AcquireLatestBatch() *LatestBatch { return latestBatchPool.Get().(*LatestBatch) }
+
+// Release ends the use of b.
+func (b *LatestBatch) Release() {
+	if cap(b.timestamps) <= maxPooledBatchReadings && cap(b.text) <= latestReadingBytes*maxPooledBatchReadings {
+		b.Reset()
+		latestBatchPool.Put(b)
+	}
+}
+
+// Reset empties b and keeps its memory.
+func (b *LatestBatch) Reset() {
+	clear(b.sources)
+	*b = LatestBatch{sources: b.sources[:0], timestamps: b.timestamps[:0], bits: b.bits[:0], kinds: b.kinds[:0], text: b.text[:0]}
+}
+
+// SizeBytes returns the memory that the content of b takes.
+func (b *LatestBatch) SizeBytes() int {
+	return latestReadingBytes*len(b.timestamps) + len(b.text) + b.nameBytes + len(b.sources)*int(unsafe.Sizeof(batchSource{}))
+}
+
+// MeasureRow returns at least what AddRow adds to SizeBytes.
+func MeasureRow(key []byte, readings *latest.Row) int {
+	return latestReadingBytes*len(readings.Timestamps) + len(key) + len(readings.Values.Text) + len(readings.Names) + int(unsafe.Sizeof(batchSource{}))
+}
+
+// AddRow appends the readings of the source with the given key. The batch must stay below 4 GiB.
+func (b *LatestBatch) AddRow(key []byte, readings *latest.Row) {
+	if len(readings.Timestamps) == 0 {
+		return
+	}
+	added := batchSource{names: readings.Names, start: uint32(len(b.timestamps)), keyStart: uint32(len(b.text)), keyEnd: uint32(len(b.text) + len(key))}
+	b.timestamps = append(b.timestamps, readings.Timestamps...)
+	b.bits = append(b.bits, readings.Values.Bits...)
+	b.kinds = append(b.kinds, readings.Values.Kinds...)
+	b.text = append(append(b.text, key...), readings.Values.Text...)
+	added.end, added.limit = uint32(len(b.timestamps)), uint32(len(b.text))
+	b.sources = append(b.sources, added)
+	if !readings.HasCachedNames() {
+		b.nameBytes += len(readings.Names)
+	}
+}
+
+// CountSources returns the number of sources that have a reading in b.
+func (b *LatestBatch) CountSources() int { return len(b.sources) }
+
+// readSource makes dst refer to the source with the given index.
+func (b *LatestBatch) readSource(dst *LatestReadings, index int) {
+	source := &b.sources[index]
+	dst.Key = b.text[source.keyStart:source.keyEnd]
+	dst.Names = unsafe.Slice(unsafe.StringData(string(source.names)), len(source.names))
+	dst.Timestamps = b.timestamps[source.start:source.end]
+	dst.Values.Bits = b.bits[source.start:source.end]
+	dst.Values.Kinds = b.kinds[source.start:source.end]
+	dst.Values.Text = b.text[source.keyEnd:source.limit]
+}
+
+// MoveBatch writes the content of batch as records, and empties it.
+func (e *Encoder) MoveBatch(batch *LatestBatch) error {
+	defer batch.Reset()
+	defer e.SetSource(e.key)
+	var source LatestReadings
+	for index := range batch.sources {
+		batch.readSource(&source, index)
+		e.SetSource(source.Key)
+		if err := e.AppendLatestRow(&latest.Row{Names: batch.sources[index].names, Timestamps: source.Timestamps, Values: source.Values}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VisitBatch visits the sources of batch from the index first on, until it has passed about maxReadings. It returns the index of the next one.
+func (d *Decoder) VisitBatch(batch *LatestBatch, first, maxReadings int) (next int, err error) {
+	for next = first; next < len(batch.sources) && maxReadings > 0 && err == nil; next++ {
+		if next+1 < len(batch.sources) { // Most sources have a list of their own, which no recent work has loaded.
+			names := batch.sources[next+1].names
+			prefetch.Bytes(unsafe.Pointer(unsafe.StringData(string(names))), min(len(names), maxPrefetchedNameBytes))
+		}
+		batch.readSource(&d.inPlace, next)
+		d.inPlace.FirstOrdinal = d.Series.Ordinal + 1
+		d.Series.Ordinal += len(d.inPlace.Timestamps)
+		maxReadings -= len(d.inPlace.Timestamps)
+		err = d.VisitLatest(&d.inPlace)
+	}
+	return next, err
+}
