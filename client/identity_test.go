@@ -42,7 +42,7 @@ func (c *namedCluster) ServeHTTP(response http.ResponseWriter, request *http.Req
 	described := c.writer.Load().Cluster()
 	response.Header().Set(binarywrite.ClusterHeader, binarywrite.FormatClusterHash(described.Hash()))
 	if request.URL.Path == "/api/v1/latest" {
-		fmt.Fprintf(response, "__name__,timestamp,value,type\ncluster,1,%s,string\n", described.ID)
+		fmt.Fprintf(response, `{"sources":[{"new_names":["cluster"],"names":[[0,1]],"timestamps":[1],"types":"s","values":["%s"]}]}`, described.ID)
 		return
 	}
 	c.fakeCluster.ServeHTTP(response, request)

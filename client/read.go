@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/api/compactanswer"
 )
 
 // Query selects readings.
@@ -47,7 +49,29 @@ func (c *Client) Latest(ctx context.Context, query Query) iter.Seq2[Reading, err
 	if query.End.IsZero() { // The node's default is 10 minutes from now.
 		query.End = maxTime.Add(time.Nanosecond)
 	}
-	return streamRecords(ctx, c, "/api/v1/latest", query.encode(), decodeReading)
+	form := query.encode()
+	form.Set("format", "compact")
+	return func(yield func(Reading, error) bool) {
+		for reading, err := range streamResults(ctx, c, "/api/v1/latest", form, readCompactAnswer) {
+			if refusal, isAnswered := errors.AsType[*StatusError](err); isAnswered && refusal.StatusCode == http.StatusBadRequest && strings.Contains(refusal.Message, "unknown format") {
+				streamRecords(ctx, c, "/api/v1/latest", query.encode(), decodeReading)(yield) // The node runs release 0.5.0 or older.
+				return
+			}
+			if !yield(reading, err) {
+				return
+			}
+		}
+	}
+}
+
+// readCompactAnswer calls visit for each reading, until it returns false.
+func readCompactAnswer(body io.Reader, visit func(Reading) bool) error {
+	for reading, err := range compactanswer.Read(body) {
+		if err != nil || !visit(Reading{reading.Labels, time.Unix(0, reading.Timestamp), reading.Value}) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Aggregation describes the buckets of Client.Aggregate.
@@ -108,7 +132,7 @@ func decodeReading(line record) (reading Reading, err error) {
 	reading = Reading{Labels: line.labels, Time: line.time}
 	switch text := decodeCell(line.cells[0]); line.cells[1] {
 	case "float":
-		reading.Value, err = parseFloat(text)
+		reading.Value, err = compactanswer.ParseFloat(text)
 	case "int":
 		reading.Value, err = strconv.ParseInt(text, 10, 64)
 	case "uint":
@@ -123,15 +147,6 @@ func decodeReading(line record) (reading Reading, err error) {
 	return reading, err
 }
 
-// parseFloat also accepts a NaN with a payload, such as a staleness marker.
-func parseFloat(text string) (float64, error) {
-	if payload, found := strings.CutPrefix(text, "NaN(0x"); found {
-		bits, err := strconv.ParseUint(strings.TrimSuffix(payload, ")"), 16, 64)
-		return math.Float64frombits(bits), err
-	}
-	return strconv.ParseFloat(text, 64)
-}
-
 func decodeBucket(line record) (bucket Bucket, err error) {
 	bucket = Bucket{Labels: line.labels, Start: line.time, Values: make([]float64, len(line.cells))}
 	for index, cell := range line.cells {
@@ -142,7 +157,7 @@ func decodeBucket(line record) (bucket Bucket, err error) {
 		case "true":
 			bucket.Values[index] = 1
 		default:
-			bucket.Values[index], err = parseFloat(decodeCell(cell))
+			bucket.Values[index], err = compactanswer.ParseFloat(decodeCell(cell))
 			if err != nil {
 				return bucket, err
 			}
@@ -154,8 +169,18 @@ func decodeBucket(line record) (bucket Bucket, err error) {
 // maxReadAttempts, with the backoff between them, outlasts an election.
 const maxReadAttempts = 8
 
-// streamRecords retries a read until its first record arrives. Later, a retry could repeat records.
+// streamRecords is streamResults for a CSV answer.
 func streamRecords[Result any](ctx context.Context, c *Client, path string, form url.Values, decode func(record) (Result, error)) iter.Seq2[Result, error] {
+	return streamResults(ctx, c, path, form, func(body io.Reader, visit func(Result) bool) error {
+		return readRecords(body, func(line record) (bool, error) {
+			result, err := decode(line)
+			return err == nil && visit(result), err
+		})
+	})
+}
+
+// streamResults retries a read until its first result arrives. Later, a retry could repeat results.
+func streamResults[Result any](ctx context.Context, c *Client, path string, form url.Values, read func(io.Reader, func(Result) bool) error) iter.Seq2[Result, error] {
 	request := call{path: path, contentType: "application/x-www-form-urlencoded", body: []byte(form.Encode()), isRead: true}
 	return func(yield func(Result, error) bool) {
 		var target *node
@@ -164,10 +189,9 @@ func streamRecords[Result any](ctx context.Context, c *Client, path string, form
 			if err == nil {
 				target = c.cluster.selectNode(target)
 				err = c.cluster.call(ctx, target, request, func(body io.Reader) error {
-					return readRecords(body, func(line record) (bool, error) {
+					return read(body, func(result Result) bool {
 						hasStarted = true
-						result, err := decode(line)
-						return err == nil && yield(result, nil), err
+						return yield(result, nil)
 					})
 				})
 			}

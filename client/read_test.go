@@ -24,10 +24,23 @@ func TestReadIsRetriedAfterAGatewayFailure(t *testing.T) {
 				http.Error(response, test.body, test.status)
 				return
 			}
-			fmt.Fprint(response, "__name__,timestamp,value,type\nv,1,10,int\n")
+			fmt.Fprint(response, `{"sources":[{"new_names":["v"],"names":[[0,1]],"timestamps":[1],"types":"i","values":[10]}]}`)
 		})}})
 		if _, err := readClusterID(ctx, client); (err == nil) != test.isRetried {
 			t.Errorf("%+v: error = %v", test, err)
 		}
+	}
+}
+
+func TestLatestFallsBackToCSVOnAnOlderNode(t *testing.T) {
+	client, ctx := startClient(t, Config{URLs: []string{startServer(t, func(response http.ResponseWriter, request *http.Request) {
+		if name := request.FormValue("format"); name != "csv" {
+			http.Error(response, `{"code":"bad_data","message":"invalid query: unknown format \"`+name+`\", expected json, csv, line or parquet"}`, http.StatusBadRequest)
+			return
+		}
+		fmt.Fprint(response, "__name__,timestamp,value,type\nv,1,old,string\n")
+	})}})
+	if value, err := readClusterID(ctx, client); err != nil || value != "old" {
+		t.Errorf("Latest returned %q and the error %v, expected the value old", value, err)
 	}
 }

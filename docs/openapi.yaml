@@ -157,7 +157,7 @@ paths:
       - {$ref: "#/components/parameters/start"}
       - {$ref: "#/components/parameters/end"}
       - {$ref: "#/components/parameters/consistency"}
-      - {$ref: "#/components/parameters/format"}
+      - {name: format, in: query, schema: {type: string, enum: [json, compact, csv, line, parquet], default: json}, description: "Format of the response"}
       - {$ref: "#/components/parameters/readPrecision"}
       - {$ref: "#/components/parameters/timeout"}
       - {$ref: "#/components/parameters/maxSeries"}
@@ -166,13 +166,13 @@ paths:
       summary: The last reading of each series
       x-roles: [read]
       responses:
-        "200": {$ref: "#/components/responses/Series"}
+        "200": {$ref: "#/components/responses/Latest"}
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: The last reading of each series
       x-roles: [read]
       responses:
-        "200": {$ref: "#/components/responses/Series"}
+        "200": {$ref: "#/components/responses/Latest"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/aggregate:
     parameters:
@@ -734,6 +734,13 @@ components:
         text/csv: {}
         text/plain: {}
         application/vnd.apache.parquet: {}
+    Latest:
+      description: Streamed. A failure in mid-stream aborts the connection
+      content:
+        application/json: {schema: {oneOf: [{$ref: "#/components/schemas/SeriesList"}, {$ref: "#/components/schemas/SourceList"}]}}
+        text/csv: {}
+        text/plain: {}
+        application/vnd.apache.parquet: {}
     Prometheus:
       description: As in the Prometheus HTTP API
       content:
@@ -801,6 +808,27 @@ components:
               timestamps: {type: array, items: {type: integer, format: int64}}
               values: {type: array, items: {description: "A number, a boolean or a string. Non-finite numbers are strings"}}
             additionalProperties: {type: array, items: {nullable: true}}
+    SourceList:
+      type: object
+      description: The answer with format=compact
+      required: [sources]
+      properties:
+        sources:
+          type: array
+          items:
+            type: object
+            required: [labels, names, timestamps, types, values]
+            properties:
+              labels: {type: object, additionalProperties: {type: string}, description: Without __name__}
+              new_names: {type: array, items: {type: string}, description: "Field names that extend one list for the whole answer, which is numbered from 0"}
+              names:
+                type: array
+                description: The name of each value, as runs of that list. A run is its first number and a count
+                items: {type: array, minItems: 2, maxItems: 2, items: {type: integer}}
+              timestamps: {type: array, items: {type: integer, format: int64}}
+              timestamp_indexes: {type: array, items: {type: integer}, description: "One per value. Absent if there is one timestamp"}
+              types: {type: string, pattern: "^[fiubs]+$", description: "One letter per value: float, int, uint, bool or string"}
+              values: {type: array, items: {description: "A number, a boolean or a string. Non-finite floats are strings"}}
     Cluster:
       type: object
       required: [cluster_id, health, problems, nodes, shards, metadata]

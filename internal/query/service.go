@@ -14,6 +14,7 @@
 //   - aggregate: buckets, groups and windows. A new aggregate function goes there.
 //   - pages: the encoding of results between exec and fanout.
 //   - format: JSON, CSV, line protocol and Parquet for the client.
+//   - gzipstream: their compression.
 //
 // Package resources accounts for the time and the memory that they use.
 package query
@@ -43,7 +44,7 @@ type Service struct {
 	config        Config
 	budget        *resources.Budget
 	dispatcher    *fanout.Dispatcher
-	sharedAnswers sharingTable[bool]
+	sharedAnswers sharingTable[PieceFlags]
 	sharedFrames  sharingTable[byte]
 	metrics       struct {
 		durations     *prometheus.HistogramVec

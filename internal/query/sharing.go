@@ -25,6 +25,12 @@ const (
 // A pieceSink receives the consecutive pieces of an answer. data is valid only during the call.
 type pieceSink[Tag any] = func(data []byte, tag Tag) error
 
+// PieceFlags describes a piece of a client's answer.
+type PieceFlags struct{ IsLast, IsCompressed bool }
+
+// An AnswerSink receives the consecutive pieces of a client's answer. data is valid only during the call.
+type AnswerSink = pieceSink[PieceFlags]
+
 // sharingTable holds the running executions by the encoding of their query.
 type sharingTable[Tag any] struct {
 	mutex   sync.Mutex
@@ -56,9 +62,7 @@ type answerPiece[Tag any] struct {
 
 // ShareAnswer passes to sink what produce writes, either in this call or in a later one with an equal key.
 // So key must determine the answer, and produce must read the clock itself.
-func (s *Service) ShareAnswer(ctx context.Context, key string, sink func(data []byte, isLast bool) error,
-	produce func(sink func(data []byte, isLast bool) error) error,
-) error {
+func (s *Service) ShareAnswer(ctx context.Context, key string, sink AnswerSink, produce func(AnswerSink) error) error {
 	return s.sharedAnswers.run(ctx, s, key, sink, produce)
 }
 

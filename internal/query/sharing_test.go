@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 )
 
@@ -19,7 +20,7 @@ func TestSharedAnswerStartsAfterArrival(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, MemoryBytes: 1 << 20})
 	errPlanted := errors.New("planted failure")
 	var version, executionCount atomic.Uint64
-	produce := func(sink func([]byte, bool) error) error {
+	produce := func(sink query.AnswerSink) error {
 		execution := executionCount.Add(1)
 		piece := binary.LittleEndian.AppendUint64(nil, version.Load())
 		if execution%50 == 7 {
@@ -27,7 +28,7 @@ func TestSharedAnswerStartsAfterArrival(t *testing.T) {
 		}
 		time.Sleep(time.Millisecond)
 		for index := range pieceCount {
-			if err := sink(piece, index == pieceCount-1); err != nil {
+			if err := sink(piece, query.PieceFlags{IsLast: index == pieceCount-1}); err != nil {
 				return err
 			}
 			if execution%10 == 3 {
@@ -45,10 +46,10 @@ func TestSharedAnswerStartsAfterArrival(t *testing.T) {
 					cancel()
 				}
 				written, receivedCount := version.Add(1), 0
-				err := cluster.Services[0].ShareAnswer(ctx, "key", func(data []byte, isLast bool) error {
+				err := cluster.Services[0].ShareAnswer(ctx, "key", func(data []byte, flags query.PieceFlags) error {
 					receivedCount++
-					if seen := binary.LittleEndian.Uint64(data); seen < written || isLast != (receivedCount == pieceCount) {
-						t.Errorf("piece %d has version %d and isLast = %v after the write of version %d", receivedCount, seen, isLast, written)
+					if seen := binary.LittleEndian.Uint64(data); seen < written || flags.IsLast != (receivedCount == pieceCount) {
+						t.Errorf("piece %d has version %d and isLast = %v after the write of version %d", receivedCount, seen, flags.IsLast, written)
 					}
 					return nil
 				}, produce)

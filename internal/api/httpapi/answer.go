@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/api/http1"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/sys/spool"
 )
 
@@ -27,21 +28,22 @@ const (
 type answerStream struct {
 	response    http.ResponseWriter
 	request     *http.Request
-	service     *query.Service
 	contentType string
 	hasStarted  bool // The status has been sent.
 
-	hasPiece   bool
-	compressor *answerCompressor // Nil unless the answer is compressed.
+	isCompressed bool
 
 	spool spool.File
 }
 
+// answerProducer writes an answer to sink. compressor is nil unless sink passes the pieces to it.
+type answerProducer = func(sink format.Sink, compressor *gzipstream.Encoder) error
+
 // serveAnswer sends what produce writes, an error status, or, once bytes have been sent, an aborted response.
 // Requests with equal paths and parameters that arrive together share one call of produce.
-func serveAnswer(response http.ResponseWriter, request *http.Request, service *query.Service, contentType string, produce func(format.Sink) error) {
-	answer := &answerStream{response: response, request: request, service: service, contentType: contentType}
-	defer answer.close()
+func serveAnswer(response http.ResponseWriter, request *http.Request, service *query.Service, contentType string, produce answerProducer) {
+	answer := &answerStream{response: response, request: request, contentType: contentType}
+	defer answer.spool.Close()
 	if err := request.ParseForm(); err != nil {
 		writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
 		return
@@ -50,25 +52,24 @@ func serveAnswer(response http.ResponseWriter, request *http.Request, service *q
 	if len(request.PostForm) > 0 {
 		key += " " + request.PostForm.Encode()
 	}
-	if err := service.ShareAnswer(request.Context(), key, answer.writePiece, produce); err != nil {
+	write := func(sink query.AnswerSink) error {
+		return produce(func(data []byte, isLast bool) error { return sink(data, query.PieceFlags{IsLast: isLast}) }, nil)
+	}
+	if contentType != format.ParquetContentType && shouldCompress(request) {
+		key = "gzip " + key
+		write = func(sink query.AnswerSink) error { return produceCompressed(sink, produce) }
+	}
+	if err := service.ShareAnswer(request.Context(), key, answer.writePiece, write); err != nil {
 		answer.abortIfStarted(err)
 		setWriteTimeout(response, clientStallTimeout) // The query may have been interrupted.
 		writeQueryError(response, err)
 	}
 }
 
-// writePiece implements format.Sink.
-func (a *answerStream) writePiece(data []byte, isLast bool) (err error) {
-	if !a.hasPiece && len(data) >= minCompressedBytes && a.contentType != format.ParquetContentType {
-		a.compressor = startCompression(a.request, a.service)
-	}
-	a.hasPiece = true
-	if a.compressor != nil {
-		data, err = a.compressor.compressPiece(data, isLast)
-		if err != nil {
-			return err
-		}
-	}
+// writePiece is a query.AnswerSink.
+func (a *answerStream) writePiece(data []byte, flags query.PieceFlags) (err error) {
+	isLast := flags.IsLast
+	a.isCompressed = flags.IsCompressed
 	if isLast && !a.hasStarted && a.spool.SizeBytes() == 0 {
 		a.response.Header()["Content-Length"] = []string{strconv.Itoa(len(data))}
 	} else if !a.request.ProtoAtLeast(1, 1) {
@@ -88,7 +89,7 @@ func (a *answerStream) Write(data []byte) (int, error) {
 		header := a.response.Header()
 		header["Content-Type"] = []string{a.contentType}
 		header["X-Content-Type-Options"] = []string{"nosniff"}
-		if a.compressor != nil {
+		if a.isCompressed {
 			a.response.Header().Set("Content-Encoding", "gzip")
 			a.response.Header().Set("Vary", "Accept-Encoding")
 		}
@@ -115,15 +116,6 @@ func (a *answerStream) spoolPiece(data []byte, isLast bool) error {
 	a.response.Header().Set("Content-Length", strconv.FormatInt(a.spool.SizeBytes(), 10))
 	_, err := io.CopyBuffer(a, a.spool.NewReader(), make([]byte, spoolCopyBytes))
 	return err
-}
-
-// close drops the pieces that have not been sent.
-func (a *answerStream) close() {
-	if a.compressor != nil {
-		a.compressor.release()
-		a.compressor = nil
-	}
-	a.spool.Close()
 }
 
 // abortIfStarted does not return once the status has been sent. The client sees only a closed

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/spool"
@@ -51,8 +52,8 @@ func TestSpoolLimitGivesErrorStatus(t *testing.T) {
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
 	request.ProtoMinor = 0
 	answer := answerStream{response: httptest.NewRecorder(), request: request}
-	defer answer.close()
-	if err := answer.writePiece([]byte("x"), false); err == nil || answer.hasStarted {
+	defer answer.spool.Close()
+	if err := answer.writePiece([]byte("x"), query.PieceFlags{}); err == nil || answer.hasStarted {
 		t.Errorf("error %v with hasStarted = %v, expected a refusal before the status", err, answer.hasStarted)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 )
 
@@ -31,6 +32,7 @@ func TestAnswersAreCompressedForRemoteClients(t *testing.T) {
 		{remote, "", "HTTP/1.1", "text/csv", [][]byte{piece}, false},
 		{remote, "gzip", "HTTP/1.1", "text/csv", [][]byte{piece[:100]}, false},
 		{remote, "gzip", "HTTP/1.1", format.ParquetContentType, [][]byte{piece}, false},
+		{"127.0.0.1:1234", "gzip, identity;q=0", "HTTP/1.1", "text/csv", [][]byte{bytes.Repeat(piece, 3), piece, piece}, true},
 		{"127.0.0.1:1234", "gzip", "HTTP/1.1", "text/csv", [][]byte{piece}, false},
 	} {
 		request := httptest.NewRequest(http.MethodGet, "/", nil)
@@ -38,7 +40,7 @@ func TestAnswersAreCompressedForRemoteClients(t *testing.T) {
 		request.Header.Set("Accept-Encoding", test.accepted)
 		request.ProtoMajor, request.ProtoMinor, _ = http.ParseHTTPVersion(test.protocol)
 		response := httptest.NewRecorder()
-		serveAnswer(response, request, service, test.contentType, func(sink format.Sink) (err error) {
+		serveAnswer(response, request, service, test.contentType, func(sink format.Sink, _ *gzipstream.Encoder) (err error) {
 			for index, data := range test.pieces {
 				err = errors.Join(err, sink(data, index == len(test.pieces)-1))
 			}

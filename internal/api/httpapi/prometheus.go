@@ -22,6 +22,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
@@ -62,12 +63,13 @@ func registerPrometheusRoutes(routes *routeTable, service *query.Service, loadRe
 				writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
 				return
 			}
-			serveAnswer(response, request, service, "application/json", func(sink format.Sink) error {
+			serveAnswer(response, request, service, "application/json", func(sink format.Sink, compressor *gzipstream.Encoder) error {
 				parameters := &prometheusParameters{newReadParameters(request)}
 				if err := parameters.preparePatterns(ticket); err != nil {
 					return err
 				}
 				writer := newPrometheusWriter(sink)
+				writer.compressor = compressor
 				defer writer.release()
 				return serve(request, parameters, writer)
 			})

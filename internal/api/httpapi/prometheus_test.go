@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -172,7 +173,7 @@ func TestAbortedAnswerIsLogged(t *testing.T) {
 		}
 	}()
 	serveAnswer(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), cluster.Services[0], "text/plain",
-		func(sink func([]byte, bool) error) error {
+		func(sink func([]byte, bool) error, _ *gzipstream.Encoder) error {
 			return errors.Join(sink([]byte("x"), false), errors.New("shard 7 failed"))
 		})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/api/promapi"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
@@ -22,7 +23,8 @@ const prometheusChunkBytes = 256 << 10
 // prometheusWriter streams a success response of the Prometheus HTTP API. The caller writes the value of "data".
 type prometheusWriter struct {
 	*jsoniter.Stream
-	sink format.Sink
+	sink       format.Sink
+	compressor *gzipstream.Encoder // Nil unless sink passes the chunks to it.
 	// pacer, unless nil, makes the formatting of each chunk after the first take turns with queries, until ctx ends.
 	pacer *query.OutputPacer
 	ctx   context.Context
@@ -126,6 +128,7 @@ var seriesPrinterPool = sync.Pool{New: func() any { return new(format.SeriesPrin
 func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
 	printer := seriesPrinterPool.Get().(*format.SeriesPrinter)
 	defer seriesPrinterPool.Put(printer)
+	printer.Compressor = w.compressor
 	w.WriteRaw("[")
 	for index, source := range vector.Sources {
 		layout := printer.ResetLayout()

@@ -13,6 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -47,17 +48,20 @@ func registerReadRoutes(routes *routeTable, service *query.Service, getReadingsF
 				writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
 				return
 			}
-			serveAnswer(response, request, service, outputFormat.ContentType, func(sink format.Sink) error {
+			serveAnswer(response, request, service, outputFormat.ContentType, func(sink format.Sink, compressor *gzipstream.Encoder) error {
 				parameters := newReadParameters(request)
 				parameters.readingsFloor = getReadingsFloor()
 				if err := parameters.preparePatterns(ticket); err != nil {
 					return err
 				}
-				call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
+				call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision(), Compressor: compressor}}
 				if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {
 					call.request.Range.Max = parameters.now.Add(query.ClockSlack).UnixNano() - 1
 				}
 				endpoint.prepare(service, parameters, call)
+				if outputFormat.Name == format.CompactName && !call.isLatest {
+					parameters.fail("format=compact applies only to /api/v1/latest; use format=json")
+				}
 				if parameters.err != nil {
 					return parameters.err
 				}

@@ -87,7 +87,7 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 			case kind == row.KindString:
 				line = appendCSVText(line, columns[column].Value(index).Text)
 			case len(w.table.Columns) == 0 && isUnusualNaN(kind, bits):
-				line = fmt.Appendf(line, "NaN(0x%016x)", bits)
+				line = appendNaNBits(line, bits)
 			case isNonFinite(kind, bits):
 				line = appendCSVText(line, appendNumber(nil, kind, bits)) // "+Inf" and "-Inf" would be formulas.
 			default:
@@ -110,6 +110,8 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 func isUnusualNaN(kind row.Kind, bits uint64) bool {
 	return kind == row.KindFloat64 && math.IsNaN(math.Float64frombits(bits)) && bits != math.Float64bits(math.NaN())
 }
+
+func appendNaNBits(dst []byte, bits uint64) []byte { return fmt.Appendf(dst, "NaN(0x%016x)", bits) }
 
 // appendCSVText appends a text cell. Text that a spreadsheet might evaluate gets
 // a leading apostrophe, and so does text that starts with one, so UnguardText can undo it.

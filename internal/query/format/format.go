@@ -11,6 +11,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -29,6 +30,8 @@ type Table struct {
 	LabelNames []string
 	// Precision is the unit of written timestamps in nanoseconds: 1, 1e3, 1e6 or 1e9.
 	Precision int64
+	// Compressor, unless nil, compresses each piece that the sink gets. The writer gives it hints.
+	Compressor *gzipstream.Encoder
 }
 
 // Column is a numeric column.
@@ -66,9 +69,14 @@ func NewReadingsVisitor(writer Writer) query.ReadingsVisitor {
 	}
 }
 
+// latestWriter is a Writer that takes the latest readings of a source together.
+type latestWriter interface {
+	writeLatest(*query.LatestReadings) error
+}
+
 // NewLatestVisitor returns a visitor that writes to writer, which must get no other rows.
 func NewLatestVisitor(writer Writer) query.LatestVisitor {
-	if direct, ok := writer.(*jsonWriter); ok {
+	if direct, ok := writer.(latestWriter); ok {
 		return direct.writeLatest
 	}
 	visit := NewReadingsVisitor(writer)
@@ -89,8 +97,12 @@ type Format struct {
 // ParquetContentType is that of the one format that is compressed by itself.
 const ParquetContentType = "application/vnd.apache.parquet"
 
+// CompactName is that of the one format that takes only latest readings.
+const CompactName = "compact"
+
 var formats = []Format{
 	{"json", "application/json", false, 0, newJSONWriter},
+	{CompactName, "application/json", false, 0, newCompactWriter},
 	{"csv", "text/csv; charset=utf-8", true, 0, newCSVWriter},
 	{"line", "text/plain; charset=utf-8", false, 0, newLineWriter},
 	{"parquet", ParquetContentType, true, 4 << 20, newParquetWriter},
@@ -101,13 +113,13 @@ func Lookup(name string) (Format, error) {
 	if index := slices.IndexFunc(formats, func(candidate Format) bool { return candidate.Name == name }); index >= 0 {
 		return formats[index], nil
 	}
-	return Format{}, fmt.Errorf("unknown format %.50q, expected json, csv, line or parquet", name)
+	return Format{}, fmt.Errorf("unknown format %.50q, expected json, compact, csv, line or parquet", name)
 }
 
 // NewWriter starts a result.
 func (f Format) NewWriter(sink Sink, table Table) Writer {
 	result := outputPool.Get().(*output)
-	result.sink = sink
+	result.sink, result.scratch.printer.Compressor = sink, table.Compressor
 	return f.newWriter(result, table)
 }
 
@@ -141,7 +153,7 @@ func (o *output) Finish() error { return o.sink(o.buffer, true) }
 
 func (o *output) Close() {
 	if cap(o.buffer) <= 2*flushBytes {
-		o.sink = nil
+		o.sink, o.scratch.printer.Compressor = nil, nil
 		o.buffer = o.buffer[:0]
 		outputPool.Put(o)
 	}

@@ -31,7 +31,10 @@ type jsonScratch struct {
 	firstColumnText []byte
 	labels          labelText
 	printer         SeriesPrinter
+	compact         *compactScratch // Nil until a result needs it.
 }
+
+const jsonStart = `{"series":[`
 
 // maxPendingBytes is the text of one column that stays in memory. The rest goes to a temporary file.
 const maxPendingBytes = 1 << 20
@@ -51,7 +54,7 @@ func newJSONWriter(destination *output, table Table) Writer {
 		w.columns = []pendingColumn{{prefix: `],"values":[`}}
 	}
 	w.columns[0].text = w.firstColumnText[:0]
-	w.buffer = append(w.buffer, `{"series":[`...)
+	w.buffer = append(w.buffer, jsonStart...)
 	return w
 }
 
@@ -82,6 +85,9 @@ func (w *jsonWriter) appendTimestamps(dst []byte, timestamps []int64, isContinue
 	for block := range slices.Chunk(timestamps, blockValues) {
 		texts.printTimestamps(block, &w.table)
 		dst = texts.appendBlock(dst, len(block), isContinued)
+		if w.table.Compressor != nil {
+			hintTimestamps(w.table.Compressor, dst, texts, len(block))
+		}
 		isContinued = true
 	}
 	return dst
@@ -107,6 +113,7 @@ func (w *jsonWriter) beginSeries(series *query.Series) error {
 		w.buffer = append(w.buffer, ",\n"...)
 	}
 	w.ordinal = series.Ordinal
+	start := len(w.buffer)
 	labels := w.labels.printKey(series.Key)
 	buffer := append(w.buffer, `{"labels":{`...) //nolint:gocritic // Assigned back below.
 	if len(series.Name) > 0 {
@@ -115,6 +122,9 @@ func (w *jsonWriter) beginSeries(series *query.Series) error {
 		buffer = append(buffer, labels[1:]...)
 	}
 	w.buffer = append(buffer, `},"timestamps":[`...) //nolint:gocritic // buffer extends w.buffer.
+	if w.table.Compressor != nil {
+		hintSeriesStart(w.table.Compressor, start, len(w.buffer), len(labels))
+	}
 	return nil
 }
 
@@ -151,6 +161,9 @@ func (w *jsonWriter) endSeries() error {
 	for index := range w.columns {
 		pending := &w.columns[index]
 		w.buffer = append(w.buffer, pending.prefix...)
+		if w.table.Compressor != nil {
+			hintPhrase(w.table.Compressor, firstColumnPhrase+uint64(index), len(w.buffer)-len(pending.prefix), len(w.buffer))
+		}
 		if pending.spill.SizeBytes() > 0 {
 			if _, err := io.Copy(w.output, pending.spill.NewReader()); err != nil {
 				return err

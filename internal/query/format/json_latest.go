@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -24,6 +25,9 @@ type SeriesPrinter struct {
 	layout             SeriesLayout // Each piece has piecePaddingBytes of further capacity.
 	names              []byte
 	timestamps, values valueTexts
+	// Compressor, unless nil, gets hints. The text must then be appended to the piece that it compresses next.
+	Compressor  *gzipstream.Encoder
+	seriesBytes int // The length of the last hinted series.
 }
 
 // ResetLayout returns the printer's layout with empty pieces, to which the caller appends.
@@ -79,6 +83,14 @@ func (p *SeriesPrinter) AppendSamples(dst, names []byte, values *codec.Column, s
 
 // appendBlock appends the count series whose timestamps and values were printed last, and returns the names after theirs.
 func (p *SeriesPrinter) appendBlock(dst, names []byte, count int) (extended, remainingNames []byte) {
+	extended, remainingNames = p.joinBlock(dst, names, count)
+	if p.Compressor != nil {
+		p.hintBlock(len(dst), len(extended), names[:len(names)-len(remainingNames)], count)
+	}
+	return extended, remainingNames
+}
+
+func (p *SeriesPrinter) joinBlock(dst, names []byte, count int) (extended, remainingNames []byte) {
 	layout := &p.layout
 	if hasKernels {
 		seriesBytes := len(layout.BeforeName) + len(layout.AfterName) + numberSlotBytes + len(layout.BeforeValue) + len(layout.AfterValue)
@@ -109,7 +121,9 @@ func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
 	layout.BeforeValue = append(layout.BeforeValue, `],"values":[`...)
 	layout.AfterValue = append(layout.AfterValue, "]}"...)
 	names := printer.beginSource(readings.Names)
-	offset := len(w.buffer)
+	if readings.FirstOrdinal == 1 { // The first separator is written over the start of the answer, which is then restored.
+		w.buffer = w.buffer[:len(jsonStart)-len(separator)]
+	}
 	for start := 0; start < len(readings.Timestamps); start += blockValues {
 		end := min(start+blockValues, len(readings.Timestamps))
 		printer.timestamps.printTimestamps(readings.Timestamps[start:end], &w.table)
@@ -117,7 +131,7 @@ func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
 		w.buffer, names = printer.appendBlock(w.buffer, names, end-start)
 	}
 	if readings.FirstOrdinal == 1 {
-		w.buffer = append(w.buffer[:offset], w.buffer[offset+len(separator):]...)
+		copy(w.buffer, jsonStart)
 	}
 	return w.flushIfFull()
 }

@@ -21,6 +21,7 @@ const (
 type valueTexts struct {
 	text             []byte // Has copyBlockBytes of further capacity.
 	offsets, lengths [blockValues]uint32
+	keepsNaNBits     bool // An unusual NaN is printed with its bits, as in CSV.
 }
 
 // resetSlots makes v.text count slots of numberSlotBytes.
@@ -67,7 +68,11 @@ func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 			first, limit = putFloat((*[numberSlotBytes]byte)(text[offset:]), row.ToFloat64(kind, bits[index]))
 		}
 		if first == limit {
-			text = appendJSONCell(text[:offset], kind, bits[index], column, start+index)
+			if v.keepsNaNBits && isUnusualNaN(kind, bits[index]) {
+				text = append(appendNaNBits(append(text[:offset], '"'), bits[index]), '"')
+			} else {
+				text = appendJSONCell(text[:offset], kind, bits[index], column, start+index)
+			}
 			limit = len(text) - offset
 		}
 		v.offsets[index] = uint32(offset + first)

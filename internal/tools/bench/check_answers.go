@@ -1,12 +1,16 @@
 package bench
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"strconv"
 
+	"github.com/juniper-grid/sensorlog/internal/api/compactanswer"
 	"github.com/juniper-grid/sensorlog/internal/tools/generator"
 )
 
@@ -38,16 +42,16 @@ func (c *checker) compareAnswer(sample *answerSample, ledgers []ledger, period t
 	c.mutex.Lock()
 	c.result.Answers[q.kind]++
 	c.mutex.Unlock()
-	var answer struct{ Series []answerSeries }
-	if err := json.Unmarshal(sample.body, &answer); err != nil {
+	answer, err := sample.decodeAnswer()
+	if err != nil {
 		a.report("the answer is invalid: %v", err)
 		return
 	}
 	if q.kind == "fleet-mean" {
-		a.compareMean(answer.Series)
+		a.compareMean(answer)
 		return
 	}
-	byTurbine := a.groupByTurbine(answer.Series)
+	byTurbine := a.groupByTurbine(answer)
 	for _, turbine := range sample.turbines {
 		if q.kind == "sensor-hour" {
 			a.compareRange(turbine, byTurbine[turbine.Name])
@@ -59,6 +63,36 @@ func (c *checker) compareAnswer(sample *answerSample, ledgers []ledger, period t
 	for name := range byTurbine {
 		a.report("turbine %q was not selected", name)
 	}
+}
+
+// decodeAnswer undoes the compression and the compact format, if the answer has them.
+func (s *answerSample) decodeAnswer() (series []answerSeries, err error) {
+	var body io.Reader = bytes.NewReader(s.body)
+	if isGzip(s.body) {
+		if body, err = gzip.NewReader(body); err != nil {
+			return nil, err
+		}
+	}
+	if s.query.parameters.Get("format") != "compact" {
+		text, err := io.ReadAll(body)
+		if err != nil {
+			return nil, err
+		}
+		var answer struct{ Series []answerSeries }
+		err = json.Unmarshal(text, &answer)
+		return answer.Series, err
+	}
+	for reading, err := range compactanswer.Read(body) {
+		if err != nil {
+			return nil, err
+		}
+		value, err := json.Marshal(reading.Value)
+		if err != nil {
+			return nil, err
+		}
+		series = append(series, answerSeries{Labels: reading.Labels, Timestamps: []int64{reading.Timestamp}, Values: []json.RawMessage{value}})
+	}
+	return series, nil
 }
 
 func (a *answerChecker) report(format string, arguments ...any) {

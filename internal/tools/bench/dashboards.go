@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -25,9 +26,11 @@ const (
 
 // DashboardConfig describes the query load.
 type DashboardConfig struct {
-	Count  int                // Each dashboard sends one query per second.
-	PromQL bool               // Use the Prometheus HTTP API instead of the native one.
-	Mix    map[string]float64 // Relative frequency by query kind. Default: defaultMix.
+	Count   int                // Each dashboard sends one query per second.
+	PromQL  bool               // Use the Prometheus HTTP API instead of the native one.
+	Mix     map[string]float64 // Relative frequency by query kind. Default: defaultMix.
+	Compact bool               // Ask for latest values with format=compact.
+	Gzip    bool               // Accept only gzip, which a node then sends also on loopback.
 }
 
 // defaultMix makes the kinds that scan the fleet or a year rare: 1.5% together.
@@ -42,6 +45,9 @@ var defaultMix = map[string]float64{
 }
 
 func (c DashboardConfig) validate() error {
+	if c.Compact && c.PromQL {
+		return errors.New("compact answers need the native query API, not PromQL")
+	}
 	for kind, weight := range c.Mix {
 		if _, exists := defaultMix[kind]; !exists {
 			return fmt.Errorf("query kind is %q, expected one of %v", kind, slices.Sorted(maps.Keys(defaultMix)))
@@ -143,6 +149,9 @@ func (b *queryBuilder) drawQuery(now int64) query {
 		return b.buildPromQLQuery(kind, matchers, now)
 	}
 	q := buildNativeQuery(kind, formatSelector(b.bucket, matchers...), now)
+	if b.config.Compact && q.path == "/api/v1/latest" {
+		q.parameters.Set("format", "compact")
+	}
 	labels := map[string]string{}
 	for pair := range slices.Chunk(matchers, 2) {
 		labels[pair[0]] = pair[1]
@@ -211,6 +220,7 @@ func (b *queryBuilder) buildPromQLQuery(kind string, matchers []string, now int6
 // At most one query per dashboard is in flight; any further wait is part of the latency.
 func runDashboards(ctx, dispatchCtx context.Context, builder *queryBuilder, sampler *answerSampler, l *load) {
 	client := newDashboardClient(l.client.Target, builder.config.Count)
+	client.requiresGzip = builder.config.Gzip
 	defer client.close()
 	var group errgroup.Group
 	group.SetLimit(builder.config.Count)
@@ -247,7 +257,7 @@ func sendQuery(ctx context.Context, client *httpClient, urlIndex int, q query, o
 	defer cancel()
 	err = client.get(ctx, client.URLs[urlIndex], q.path, q.parameters, func(body io.Reader) error {
 		head, err := io.ReadAll(io.LimitReader(body, 256))
-		empty = !bytes.Contains(head, []byte(`"labels"`)) && !bytes.Contains(head, []byte(`"metric"`))
+		empty = !isGzip(head) && !bytes.Contains(head, []byte(`"labels"`)) && !bytes.Contains(head, []byte(`"metric"`))
 		if err != nil {
 			return err
 		}
@@ -256,3 +266,6 @@ func sendQuery(ctx context.Context, client *httpClient, urlIndex int, q query, o
 	})
 	return empty, err
 }
+
+// isGzip reports whether an answer is compressed, which only a long one is.
+func isGzip(body []byte) bool { return bytes.HasPrefix(body, []byte{0x1f, 0x8b}) }

@@ -50,11 +50,12 @@ func isRefusal(err error) bool {
 // httpClient calls a Target, and avoids URLs that have stopped answering.
 type httpClient struct {
 	Target
-	client      *http.Client
-	unreachable []atomic.Bool // Per URL.
-	probeCtx    context.Context
-	stopProbes  context.CancelFunc
-	probes      sync.WaitGroup
+	client       *http.Client
+	requiresGzip bool          // The bodies are passed on as they arrive, compressed or not.
+	unreachable  []atomic.Bool // Per URL.
+	probeCtx     context.Context
+	stopProbes   context.CancelFunc
+	probes       sync.WaitGroup
 }
 
 // idleConnectionTimeout closes the connections that a stall has opened, each of which costs the server a goroutine.
@@ -125,6 +126,9 @@ func (c *httpClient) reportFailure(urlIndex int, err error) {
 func (c *httpClient) do(request *http.Request, consume func(io.Reader) error) error {
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	if c.requiresGzip {
+		request.Header.Set("Accept-Encoding", "gzip, identity;q=0")
 	}
 	response, err := c.client.Do(request)
 	if err != nil {

@@ -10,20 +10,42 @@ import { formatNumber, formatSelector } from "./format.js";
 
 const MAX_SERIES = 500_000;
 
-/** Keeps the digits of each number, which a float64 may not hold. @param {string} _ @param {unknown} value @param {{source: string}} [context] */
-function keepNumberText(_, value, context) {
-  return typeof value === "number" ? [value, context?.source ?? String(value)] : value;
+/**
+ * One source of a compact answer. A value that is a number comes with its digits.
+ * @typedef {{labels: Labels, new_names?: string[], names: [number, number][], timestamps: number[], timestamp_indexes?: number[],
+ *   types: string, values: ([number, string] | string | boolean)[]}} Source
+ */
+
+/** Keeps the digits of each value, which a float64 may not hold. @param {string} body @returns {Source[]} */
+function parseSources(body) {
+  /** @type {Map<unknown, string[]>} The digits of the elements of each array. */
+  const digits = new Map();
+  return JSON.parse(body, /** @param {{source: string}} [context] */ function (key, value, context) {
+    if (typeof value === "number") {
+      if (!digits.has(this)) digits.set(this, []);
+      /** @type {string[]} */ (digits.get(this))[Number(key)] = context?.source ?? String(value);
+    }
+    if (key !== "values" || !Array.isArray(value)) return value;
+    return value.map((element, index) => typeof element === "number" ? [element, digits.get(value)?.[index]] : element);
+  }).sources;
 }
 
 /** @param {Record<string, string>} parameters @param {AbortSignal} signal @returns {Promise<Reading[]>} */
 async function fetchReadings(parameters, signal) {
-  const body = await fetchText("latest", { ...parameters, precision: "ms", max_series: String(MAX_SERIES) }, signal);
-  /** @type {{labels: Labels, timestamps: [number, string][], values: ([number, string] | string | boolean)[]}[]} */
-  const series = JSON.parse(body, keepNumberText).series;
-  return series.map(({ labels, timestamps: [[timestamp]], values: [value] }) => {
+  const body = await fetchText("latest", { ...parameters, format: "compact", precision: "ms", max_series: String(MAX_SERIES) }, signal);
+  const sources = parseSources(body);
+  const names = sources.flatMap((source) => source.new_names ?? []);
+  return sources.flatMap((source) => source.names.flatMap(([first, count]) => names.slice(first, first + count)).map((name, index) => {
+    const value = source.values[index];
     const [number, text] = Array.isArray(value) ? value : [typeof value === "boolean" ? Number(value) : undefined, String(value)];
-    return { labels, timestamp, text, number, isSilent: "silent_for" in parameters };
-  });
+    return {
+      labels: { __name__: name, ...source.labels },
+      timestamp: source.timestamps[source.timestamp_indexes?.[index] ?? 0],
+      text: source.types[index] === "f" && text.startsWith("NaN") ? "NaN" : text,
+      number,
+      isSilent: "silent_for" in parameters,
+    };
+  }));
 }
 
 /** Returns one reading per series. The query for silent series also finds those with a wrong clock. @param {string} match @param {AbortSignal} signal */
