@@ -54,6 +54,10 @@ var faults = []struct {
 		n.s.record("pause", n.id, duration)
 		n.pausedUntil = n.s.now + duration
 	}},
+	{2, func(n *node, duration time.Duration) {
+		n.s.record("throttle", n.id, duration)
+		n.throttle(pick(n.s, &n.pausedUntil, &n.stalledUntil), pick(n.s, 100*time.Millisecond, 400*time.Millisecond), duration)
+	}},
 	{6, func(n *node, duration time.Duration) {
 		n.s.partition(n, pick(n.s, "both ways", "both ways", "outbound", "inbound", "one link"), duration)
 	}},
@@ -328,5 +332,13 @@ func (s *simulation) heal() {
 		n.errorRate = 0
 		n.crashCountdown = 0
 		n.disk.SetCapacity(-1)
+	}
+}
+
+// throttle stops the node's process or disk, whichever stoppedUntil belongs to, for nine tenths of each period during duration.
+func (n *node) throttle(stoppedUntil *time.Duration, period, duration time.Duration) {
+	if s := n.s; duration > 0 && !s.isHealed {
+		*stoppedUntil = max(*stoppedUntil, s.now+period*9/10)
+		s.schedule(period, func() { n.throttle(stoppedUntil, period, duration-period) })
 	}
 }

@@ -281,4 +281,10 @@ var mutants = []mutant{
 	{"leader waits for a discarded deletion", "simulation.TestForcedRecoveryInMidCatchUpServesLeaderReads", false, []substitution{
 		{"replication/replica/reads.go", " && !g.core.HasAppliedAllCommitted()", ""},
 	}},
+	{"slow leader stays", "simulation.TestSlowLeaderIsReplacedUntilItIsFastAgain", false, []substitution{
+		{"replication/replica/slow_leaders.go", "return count > len(membership.Voters)/2", "return false"},
+	}},
+	{"latency is not compared with that of other peers", "simulation.TestSlownessOfAllNodesMovesNoLeader", false, []substitution{
+		{"replication/replica/peer_latency.go", "minLateTicks+lateFactor*medianTicks", "minLateTicks+0*medianTicks"},
+	}},
 }

@@ -13,7 +13,8 @@ type network struct {
 	lossRate, duplicateRate, lateRate float64
 	// resetRate is the probability that a lost frame is reported to its sender or receiver as a disconnect.
 	resetRate float64
-	maxDelay  time.Duration
+	// A frame takes fixedDelay and a random time of up to maxDelay.
+	fixedDelay, maxDelay time.Duration
 	// observeFrame, if set, sees every frame that is sent.
 	observeFrame func(from, to topology.NodeID, frame []byte)
 	// cuts counts the partitions that block each direction.
@@ -46,7 +47,7 @@ func (s *simulation) sendFrame(from, to topology.NodeID, frame []byte) bool {
 		copyCount++
 	}
 	for range copyCount {
-		delay := s.delay(s.network.maxDelay)
+		delay := s.network.fixedDelay + s.delay(s.network.maxDelay)
 		if s.chance(s.network.lateRate) {
 			s.counts["frame delayed for seconds"]++
 			delay = s.delay(5 * time.Second)

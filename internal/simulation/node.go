@@ -164,6 +164,7 @@ func (n *node) addCounters() {
 		"duplicate recognized": counters.Duplicates, "batch ID disk lookup": counters.DiskLookups, "proposal resent": counters.Resends,
 		"flush": counters.Flushes, "merge": counters.Merges, "install": counters.Installs, "repair": counters.Repairs,
 		"leader elected": counters.LeaderStarts, "WAL append failed": counters.FailedSyncs,
+		"slow leader deposed":    counters.Depositions,
 		"final rollups received": n.process.shared.Counters().RollupInstalls,
 	})
 }

@@ -36,16 +36,17 @@ const Timeout = 90 * time.Second
 
 // Options configures a cluster. The zero value gives three nodes and eight shards.
 type Options struct {
-	Nodes       int      // Number of founding nodes.
-	Shards      int      // Value of --shards.
-	MemoryLimit string   // Value of --memory-limit; default 512MiB.
-	Flags       []string // Further flags of every node.
-	Environment []string // Further environment variables of every node, as NAME=value.
-	Proxies     bool     // Route peer traffic through proxies, which partitions require.
-	Failpoints  bool     // Run FailpointBinary.
-	TLS         bool     // Use TLS, and an admin token that Start creates.
-	Binary      string   // The executable, until SetBinary changes it; default Binary.
-	Backup      string   // If set, nodes run restore on this directory in place of server.
+	Nodes       int           // Number of founding nodes.
+	Shards      int           // Value of --shards.
+	MemoryLimit string        // Value of --memory-limit; default 512MiB.
+	Flags       []string      // Further flags of every node.
+	Environment []string      // Further environment variables of every node, as NAME=value.
+	Proxies     bool          // Route peer traffic through proxies, which partitions require.
+	PeerDelay   time.Duration // With Proxies, the delay between any two nodes in each direction.
+	Failpoints  bool          // Run FailpointBinary.
+	TLS         bool          // Use TLS, and an admin token that Start creates.
+	Binary      string        // The executable, until SetBinary changes it; default Binary.
+	Backup      string        // If set, nodes run restore on this directory in place of server.
 }
 
 // Cluster is a set of node processes on one loopback address.
@@ -91,7 +92,7 @@ func New(t testing.TB, options Options) *Cluster {
 		// other processes from taking the ports of a node while it is down.
 		host:     fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)),
 		nextPort: 20000 + rand.IntN(10000),
-		network:  newNetwork(),
+		network:  newNetwork(options.PeerDelay),
 	}
 	switch {
 	case options.Binary != "":

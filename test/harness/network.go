@@ -21,13 +21,15 @@ type network struct {
 	blocked     map[link]bool
 	connections map[net.Conn]bool
 	owners      socketOwners
+	// delay is added to every byte between two nodes, in each direction.
+	delay time.Duration
 }
 
 // link is one direction between two nodes.
 type link struct{ from, to *Node }
 
-func newNetwork() *network {
-	created := &network{blocked: map[link]bool{}, connections: map[net.Conn]bool{}}
+func newNetwork(delay time.Duration) *network {
+	created := &network{delay: delay, blocked: map[link]bool{}, connections: map[net.Conn]bool{}}
 	created.changed = sync.NewCond(&created.mutex)
 	return created
 }
@@ -177,18 +179,52 @@ func (w *network) findDialer(accepted net.Conn) *Node {
 	return w.owners.findOwner(inode, nodes)
 }
 
+// chunk is the result of one read of a proxied connection.
+type chunk struct {
+	data    []byte
+	dueTime time.Time
+}
+
+// maxChunksInTransit bounds what a delayed link takes from its sender, like a TCP window.
+const maxChunksInTransit = 64
+
 func (w *network) copyStream(destination, source net.Conn, direction link) {
 	defer func() { _ = destination.Close() }()
 	buffer := make([]byte, 64<<10)
-	for {
-		count, readErr := source.Read(buffer)
-		w.mutex.Lock()
-		for w.blocked[direction] {
-			w.changed.Wait()
-		}
-		w.mutex.Unlock()
-		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
-			return
+	if w.delay == 0 {
+		for {
+			count, err := source.Read(buffer)
+			if !w.forwardBytes(destination, buffer[:count], direction) || err != nil {
+				return
+			}
 		}
 	}
+	chunks := make(chan chunk, maxChunksInTransit)
+	go func() {
+		defer close(chunks)
+		for {
+			count, err := source.Read(buffer)
+			chunks <- chunk{slices.Clone(buffer[:count]), time.Now().Add(w.delay)}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	for next := range chunks {
+		time.Sleep(time.Until(next.dueTime))
+		if !w.forwardBytes(destination, next.data, direction) {
+			_ = source.Close() // Ends the reader.
+		}
+	}
+}
+
+// forwardBytes waits while direction is blocked, and reports whether it then wrote data.
+func (w *network) forwardBytes(destination net.Conn, data []byte, direction link) bool {
+	w.mutex.Lock()
+	for w.blocked[direction] {
+		w.changed.Wait()
+	}
+	w.mutex.Unlock()
+	_, err := destination.Write(data)
+	return err == nil
 }

@@ -158,4 +158,6 @@ type Counters struct {
 	SentFrames, Syncs, FailedSyncs                   int64
 	Proposals, Duplicates, DiskLookups, Resends      int64
 	Flushes, Merges, Installs, Repairs, LeaderStarts int64
+	// Depositions counts the leaders that a local follower has stopped following because they were slow.
+	Depositions int64
 }

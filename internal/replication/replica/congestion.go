@@ -10,10 +10,6 @@ const (
 	overdueTicks = HeartbeatTicks * 3 / 2
 	// maxCongestionTicks bounds how long other bytes stand in for them. The largest entry takes that long at 10 Mbit/s.
 	maxCongestionTicks = 15 * ticksPerSecond
-	// An entry of largeEntryBytes or more delays all commits of its leader's node, as it would on any other.
-	// They do not count as slow for the time that it takes at slowLinkBytesPerTick, which is about 10 Mbit/s.
-	largeEntryBytes      = 4 << 20
-	slowLinkBytesPerTick = 32 << 10
 )
 
 // peerContact describes the heartbeats and heartbeat responses of one node, in all groups.
@@ -36,16 +32,10 @@ func (s *groupSet) recordHeartbeat(node topology.NodeID) {
 	s.contacts[node] = peerContact{heartbeatTick: s.now, nextNoticeTick: s.now + overdueTicks}
 }
 
-// recordEntrySize follows the append of a command by a local leader.
-func (s *groupSet) recordEntrySize(sizeBytes int) {
-	if sizeBytes >= largeEntryBytes {
-		s.largeEntryExpiry = max(s.largeEntryExpiry, s.now+uint64(sizeBytes/slowLinkBytesPerTick))
-	}
-}
-
 // HandleProgress notes that bytes keep arriving from node. While they delay its heartbeats, no group takes it for failed.
 func (h *Host) HandleProgress(node topology.NodeID) {
 	h.detector.recordFrame(node, h.now)
+	h.latency.recordProgress(node)
 	contact, isKnown := h.contacts[node]
 	if !isKnown || h.now < contact.nextNoticeTick || h.now >= contact.heartbeatTick+maxCongestionTicks {
 		return

@@ -76,12 +76,13 @@ func TestOneLargeEntryIsNotTakenForASlowLeader(t *testing.T) {
 	m := newHostMesh(t)
 	command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
 	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
-	for len(command) < 2*largeEntryBytes {
+	for len(command) < 8<<20 {
 		command = row.AppendNamedRow(command, key, 0, row.NamedField{Name: "power", Value: row.StringValue(make([]byte, row.MaxStringBytes))})
 	}
 	m.startCommand(leaderNode, command)
 	m.congestLinks(int(3*ticksPerSecond), meshLink{leaderNode, leaderNode - 1}, meshLink{leaderNode, leaderNode + 1})
-	if h := m.nodes[leaderNode]; len(h.groups.find(remoteShard).waiters) != 1 || h.health.slowBackoffTicks != 0 {
-		t.Fatalf("%d entries wait and the backoff is %d ticks, expected 1 and 0", len(h.groups.find(remoteShard).waiters), h.health.slowBackoffTicks)
+	if count := len(m.nodes[leaderNode].groups.find(remoteShard).waiters); count != 1 {
+		t.Fatalf("%d entries wait, expected 1", count)
 	}
+	m.requireNoSlowNode()
 }

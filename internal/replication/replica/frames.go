@@ -23,7 +23,12 @@ func (h *Host) collectMessages() {
 	for _, g := range h.sendQueue {
 		g.isQueuedForSend = false
 		if !g.isDropped {
-			g.core.TakeMessages(func(message *consensus.Message) { h.outbox.AddMessage(g.shard, message) })
+			g.core.TakeMessages(func(message *consensus.Message) {
+				h.outbox.AddMessage(g.shard, message)
+				if isHeartbeatOrResponse(message) {
+					h.latency.probe(message.To.Node())
+				}
+			})
 			if len(g.reads) > 0 { // A sole voter confirms its reads by starting the round.
 				g.serveConfirmedReads()
 			}
@@ -48,6 +53,7 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 		return err
 	}
 	h.detector.recordFrame(from, h.now)
+	h.latency.recordFrame(from)
 	h.router.RecordIncarnation(from, header.Incarnation)
 	isInOrder := header.Sequence > h.proposalSequences[header.Incarnation]
 	hasProposals := false
@@ -93,6 +99,11 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 			}
 		case frame.KindLagNotice:
 			h.health.caughtUpTick = h.now + settleTicks
+		case frame.KindLatencyProbe:
+			probe := frame.DecodeLatencyProbe(&decoder)
+			if decoder.Err() == nil {
+				h.latency.handleProbe(from, &probe)
+			}
 		case frame.KindSeriesMemory:
 			freeBytes := decoder.Uvarint()
 			if decoder.Err() == nil {
@@ -156,6 +167,9 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 		g.core.HandleMisaddressed(message.From)
 		return
 	}
+	if g.deposition.ignores(message, h.now) {
+		return
+	}
 	for i := range message.Entries {
 		entry := &message.Entries[i]
 		h.counters.ReceivedEntryBytes += int64(len(entry.Data))
@@ -172,13 +186,14 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 // HandleDisconnect reacts to a lost connection, which usually means that node has crashed.
 func (h *Host) HandleDisconnect(node topology.NodeID) {
 	h.suspectNode(node)
+	h.latency.handleDisconnect(node)
 	h.router.HandleDisconnect(node)
 }
 
 // suspectNode starts early elections in the shards that node leads, and confirms reads without it.
 func (h *Host) suspectNode(node topology.NodeID) {
 	for _, g := range h.sortedGroups {
-		g.core.HandleDisconnect(node, uint64(scatterShard(g.shard)*256))
+		g.suspectLeader(node)
 		h.queueAdvance(g)
 	}
 	h.peerReads.handleDisconnect(node)

@@ -65,7 +65,7 @@ func TestLeaderStaysWhileIdleFollowersHaveFullDisks(t *testing.T) {
 func TestLeaderWithFullDiskHandsOverToSlowFollowers(t *testing.T) {
 	m := newHostMesh(t)
 	for _, follower := range []topology.NodeID{leaderNode - 1, leaderNode + 1} {
-		m.nodes[follower].health.fastTick = m.nodes[follower].now + maxSlowBackoffTicks
+		m.nodes[follower].health.caughtUpTick = m.nodes[follower].now + maxSlowBackoffTicks
 	}
 	m.runTicks(2 * HeartbeatTicks)
 	m.setDisksFull(true, leaderNode)
@@ -75,11 +75,11 @@ func TestLeaderWithFullDiskHandsOverToSlowFollowers(t *testing.T) {
 }
 
 func TestFullDiskIsNotTakenForASlowNode(t *testing.T) {
-	m := newHostMesh(t)
-	m.setDisksFull(true, leaderNode-1, leaderNode, leaderNode+1)
-	m.startWrite(remoteShard)
-	m.runTicks(int(4 * slowScoreLimit))
-	if health := m.nodes[leaderNode].health; health.slowBackoffTicks != 0 {
-		t.Fatalf("the node declines leadership for %d ticks, expected no backoff for slow commits", health.slowBackoffTicks)
+	for _, nodes := range [][]topology.NodeID{{leaderNode}, {leaderNode - 1, leaderNode, leaderNode + 1}} {
+		m := newHostMesh(t)
+		m.setDisksFull(true, nodes...)
+		m.startWrite(remoteShard)
+		m.runTicks(4 * slowScoreLimit)
+		m.requireNoSlowNode()
 	}
 }

@@ -38,6 +38,7 @@ type group struct {
 	waiters       []waiter
 	deferral      deferral
 	diskProbe     diskProbe
+	deposition    deposition
 	deletions     deletionQueue
 	// reservedSeriesCount is at least the number of series that the entries of waiters define.
 	reservedSeriesCount int
@@ -92,6 +93,11 @@ func (g *group) FindSegment(index topology.LogIndex) (last topology.LogIndex, si
 }
 
 func (g *group) isLeader() bool { return g.core.Role() == consensus.Leader }
+
+// suspectLeader starts an early election if node leads g.
+func (g *group) suspectLeader(node topology.NodeID) {
+	g.core.HandleDisconnect(node, uint64(scatterShard(g.shard)*256))
+}
 
 func (h *Host) advanceGroup(g *group) {
 	if g.core.Leader() != g.leader || g.core.Term() != g.term {

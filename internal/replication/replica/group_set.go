@@ -28,8 +28,6 @@ type groupSet struct {
 	advanceQueue []*group
 
 	contacts map[topology.NodeID]peerContact
-	// largeEntryExpiry is the tick until which a large entry explains slow commits.
-	largeEntryExpiry uint64
 
 	outbox *frame.Outbox
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.

@@ -103,6 +103,8 @@ type Host struct {
 	seriesMemory *seriesMemory
 	proposals    *proposalHandler
 	deletions    *deletionResolver
+	latency      *latencyMonitor
+	slowLeaders  *slowLeaders
 	health       *leaderHealth
 	leadership   *leadership
 	lifecycle    *lifecycle
@@ -131,8 +133,10 @@ func newHost(options HostOptions, env Environment) *Host {
 		groupSet: set, maintenance: h.maintenance, persistence: h.persistence, seriesMemory: h.seriesMemory, deletions: h.deletions, advanceGroup: h.advanceGroup,
 	}
 	h.deletions.appendDeletion = h.proposals.appendDeletion
-	h.health = &leaderHealth{groupSet: set, maintenance: h.maintenance, persistence: h.persistence, lagTicks: map[topology.NodeID]uint64{}}
-	h.leadership = &leadership{groupSet: set, persistence: h.persistence, health: h.health}
+	h.latency = &latencyMonitor{groupSet: set, persistence: h.persistence, byNode: map[topology.NodeID]*peerLatency{}}
+	h.slowLeaders = &slowLeaders{groupSet: set, latency: h.latency, history: map[topology.NodeID]slowHistory{}}
+	h.health = &leaderHealth{groupSet: set, maintenance: h.maintenance, latency: h.latency, lagTicks: map[topology.NodeID]uint64{}}
+	h.leadership = &leadership{groupSet: set, persistence: h.persistence, health: h.health, slowLeaders: h.slowLeaders}
 	h.lifecycle = &lifecycle{groupSet: set, persistence: h.persistence, sender: h.sender, proposals: h.proposals}
 	h.placement = &placementReader{groupSet: set}
 	h.peerReads = &peerReader{groupSet: set, startRead: h.StartRead, excludedUntil: map[topology.NodeID]uint64{}}
@@ -153,6 +157,7 @@ func (h *Host) initializeRouting() {
 
 // Tick advances the logical clock.
 func (h *Host) Tick() {
+	h.latency.tick()
 	h.now++
 	h.persistence.tick()
 	h.detector.tick(h.now, h.suspectNode)
@@ -160,6 +165,7 @@ func (h *Host) Tick() {
 		g.core.Tick()
 		h.queueAdvance(g)
 	}
+	h.slowLeaders.tick()
 	h.health.tick()
 	h.leadership.tick()
 	h.maintenance.tick()

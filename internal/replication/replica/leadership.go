@@ -31,6 +31,7 @@ type leadership struct {
 	*groupSet
 	persistence  *persistence
 	health       *leaderHealth
+	slowLeaders  *slowLeaders
 	returnCursor int
 }
 
@@ -67,7 +68,7 @@ func (l *leadership) tick() {
 // returnLeadership reports whether it has begun to transfer g to its preferred leader.
 func (l *leadership) returnLeadership(g *group) bool {
 	preferred := l.preferredLeader(g)
-	if !g.isLeader() || preferred == l.options.Node || l.now < l.health.lagTicks[preferred]+settleTicks {
+	if !g.isLeader() || preferred == l.options.Node || l.now < l.health.lagTicks[preferred]+settleTicks || !l.slowLeaders.isFitToLead(preferred) {
 		return false
 	}
 	return slices.ContainsFunc(g.core.Followers(), func(follower consensus.FollowerStatus) bool {
@@ -91,6 +92,9 @@ func (l *leadership) handOver(g *group) bool {
 	if !l.isStopping {
 		followers = l.selectSuccessors(g, followers)
 	}
+	// A follower that declines is the last choice.
+	isDeclining := func(follower consensus.FollowerStatus) bool { return follower.DeclinesTransfers }
+	followers = append(slices.DeleteFunc(slices.Clone(followers), isDeclining), followers...)
 	l.queueAdvance(g)
 	return slices.ContainsFunc(followers, func(follower consensus.FollowerStatus) bool { return g.core.TransferLeadership(follower.ID) })
 }
@@ -118,9 +122,6 @@ func (l *leadership) selectSuccessors(g *group, followers []consensus.FollowerSt
 	})
 	if len(followers) < requiredCount {
 		return nil
-	}
-	if willing := slices.DeleteFunc(slices.Clone(followers), func(follower consensus.FollowerStatus) bool { return follower.DeclinesTransfers }); len(willing) > 0 {
-		return willing
 	}
 	return followers
 }

@@ -93,6 +93,8 @@ type persistence struct {
 	writes     []groupWrite
 	messages   []consensus.Message
 	startTick  uint64
+	// lastSyncTick is when a frame last became durable.
+	lastSyncTick uint64
 	// failure is the error of the frame in flight, which is written again at retryTick.
 	failure   error
 	retryTick uint64
@@ -183,6 +185,7 @@ func (p *persistence) writeFrame() {
 			return
 		}
 		p.counters.Syncs++
+		p.lastSyncTick = p.now
 		hasRolledOver := position.File != p.file
 		p.failure = nil
 		p.file = position.File

@@ -417,7 +417,6 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 		return
 	}
 	h.counters.Proposals++
-	h.recordEntrySize(len(p.data))
 	h.unsentBytes += len(p.data)
 	h.unsyncedBytes += len(p.data)
 	g.proposedFloor = max(g.proposedFloor, store.ParseReadingsFloor(p.data[RequestIDBytes:]))

@@ -52,6 +52,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emit(counter, "wal_syncs_total", "Frames synced to the write-ahead log.", counters.Syncs)
 	emit(counter, "wal_failed_syncs_total", "Failed writes of the write-ahead log.", counters.FailedSyncs)
 	emit(counter, "leader_starts_total", "Terms in which a local replica became leader.", counters.LeaderStarts)
+	emit(counter, "slow_leaders_deposed_total", "Leaders that a local replica stopped following because a majority found their node slow.", counters.Depositions)
 
 	replicas := map[string]int64{"leader": 0, "follower": 0, "recovering": 0}
 	var seriesCount, segmentCount, segmentBytes, rollupBytes, readingCount, damagedCount, leaderlessCount, behindCount int64

@@ -44,6 +44,7 @@ const (
 	KindLagNotice      Kind = 9
 	KindReadStateQuery Kind = 10
 	KindReadState      Kind = 11
+	KindLatencyProbe   Kind = 12
 )
 
 // Header starts a frame.
