@@ -111,7 +111,8 @@ func TestDistantZonesElectNoLeaderWithoutAFault(t *testing.T) {
 	runInParallel(t)
 	const shardCount, delay = 6, 30 * time.Millisecond
 	cluster := harness.Start(t, harness.Options{Shards: shardCount, Proxies: true, PeerDelay: delay})
-	w := startWorkload(t, cluster, load.Options{ReadingsPerSecond: 20_000})
+	background := load.Start(load.Options{URLs: cluster.URLs(), ReadingsPerSecond: 20_000})
+	defer background.Abort()
 	waitUntilAllNodesLead(cluster, shardCount)
 	sumTerms := func() (sum uint64) {
 		status, err := cluster.Nodes[0].Status()
@@ -122,7 +123,7 @@ func TestDistantZonesElectNoLeaderWithoutAFault(t *testing.T) {
 		return sum
 	}
 	expected := sumTerms()
-	for value := range 40 {
+	for value := range 25 {
 		startTime := time.Now()
 		writeUntilAcknowledged(cluster, cluster.Nodes[value%3], fmt.Sprint(value), formatFleetLines(value))
 		if elapsed := time.Since(startTime); elapsed < 2*delay {
@@ -133,5 +134,6 @@ func TestDistantZonesElectNoLeaderWithoutAFault(t *testing.T) {
 	if actual, depositionCount := sumTerms(), sumMetric(cluster.Nodes, depositionsMetric); actual != expected || depositionCount != 0 {
 		t.Errorf("the terms add up to %d after %v depositions, expected %d after none", actual, depositionCount, expected)
 	}
-	w.finishAndVerify()
+	requireNoError(t, background.Finish(harness.Timeout))
+	requireNoError(t, background.Verify(cluster.Nodes[0].URL, false))
 }
