@@ -43,12 +43,13 @@ func waitUntilAllNodesLead(cluster *harness.Cluster, shardCount int) {
 	})
 }
 
-// startThrottling calls stop and resume so that their subject runs for a tenth of each period.
-func startThrottling(t *testing.T, period time.Duration, stop, resume func()) (end func()) {
+// startThrottling calls stop and resume so that their subject runs for a tenth of each period. The period grows
+// gradually up to maxPeriod, so that no silence is sudden enough for the failure detector.
+func startThrottling(t *testing.T, maxPeriod time.Duration, stop, resume func()) (end func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var throttler sync.WaitGroup
 	throttler.Go(func() {
-		for ctx.Err() == nil {
+		for period := 100 * time.Millisecond; ctx.Err() == nil; period = min(period*5/4, maxPeriod) {
 			stop()
 			time.Sleep(period * 9 / 10)
 			resume()
@@ -81,13 +82,13 @@ func TestSlowNodeLeadsNothingUntilItIsFastAgain(t *testing.T) {
 			waitUntilAllNodesLead(cluster, shardCount)
 			w.recordFault("throttle the "+resource+" of "+slow.Name, func() {
 				// Neither fault silences the node for long enough to start an election, or stalls a sync until the node resigns.
-				period, stop, resume := 100*time.Millisecond, slow.Pause, slow.Resume
+				maxPeriod, stop, resume := 400*time.Millisecond, slow.Pause, slow.Resume
 				if resource == "disk" {
-					period = time.Second
+					maxPeriod = time.Second
 					stop = func() { _ = os.WriteFile(stallFile, nil, 0o600) } // After an error the node stays fast, and the test fails.
 					resume = func() { _ = os.Remove(stallFile) }
 				}
-				defer startThrottling(t, period, stop, resume)()
+				defer startThrottling(t, maxPeriod, stop, resume)()
 				cluster.WaitUntil("the other nodes lead every shard and the metadata group", func() error {
 					if count := sumMetric(healthy, leaderCountMetric); count != shardCount+1 {
 						return fmt.Errorf("they have %v leaders, expected %d", count, shardCount+1)

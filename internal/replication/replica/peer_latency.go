@@ -11,8 +11,8 @@ import (
 const (
 	// A peer is late while its latency is at least minLateTicks plus lateFactor times the median of the other peers.
 	// The comparison keeps a long distance between all nodes, or an overload of all, from making any of them late.
-	minLateTicks = 5
-	lateFactor   = 4
+	minLateTicks = 3
+	lateFactor   = 3
 	// A peer is slow once it has been late for slowScoreLimit more ticks than it has not.
 	slowScoreLimit = 30
 	// maxHoldTicks is how long the answer to a probe waits for a heartbeat or a response whose frame it can share.
@@ -226,7 +226,7 @@ func (m *latencyMonitor) tick() {
 
 // estimateReference rises at once and falls gradually, so that one fast answer of an overloaded peer makes no other one late.
 func (p *peerLatency) estimateReference(now uint64) float64 {
-	return max(p.meanTicks, float64(p.estimateLatency(now)))
+	return max(p.meanTicks, float64(p.estimateLatency(now))-1) // Even the fastest answer may span a tick.
 }
 
 func (m *latencyMonitor) isLate(p *peerLatency) bool {
@@ -235,13 +235,21 @@ func (m *latencyMonitor) isLate(p *peerLatency) bool {
 	}
 	// A late peer is above the median, so the lower median of the others has this index.
 	medianTicks := m.referenceTicks[(len(m.referenceTicks)-2)/2]
-	return float64(p.estimateLatency(m.now)) >= minLateTicks+lateFactor*medianTicks
+	return p.estimateLatency(m.now) >= m.findLatencyFloor()+uint64(lateFactor*medianTicks)
+}
+
+// findLatencyFloor returns the least latency that can be late. An idle node advances its clock by a whole heartbeat interval at once.
+func (m *latencyMonitor) findLatencyFloor() uint64 {
+	if m.now >= m.persistence.lastSyncTick+IdleDelayTicks {
+		return minLateTicks + HeartbeatTicks
+	}
+	return minLateTicks
 }
 
 // mayBeLate reports whether node would be late beside the fastest possible peers.
 func (m *latencyMonitor) mayBeLate(node topology.NodeID) bool {
 	p := m.byNode[node]
-	return p != nil && m.isMeasured(p) && (p.slowScore > 0 || p.estimateLatency(m.now) >= minLateTicks)
+	return p != nil && m.isMeasured(p) && (p.slowScore > 0 || p.estimateLatency(m.now) >= m.findLatencyFloor())
 }
 
 // findsSlow reports whether the verdict of observer, which may be this node, names node.
