@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A deposed node gets no shard back until it has been fast for minSlowBackoffTicks, which doubles with each relapse.
+	// A slow leader gets no shard back until it has been fast for minSlowBackoffTicks, which doubles with each relapse.
 	minSlowBackoffTicks = 5 * ticksPerSecond
 	maxSlowBackoffTicks = 64 * minSlowBackoffTicks
 	// relapseScore is the slow score that restarts the backoff. It is below slowScoreLimit, because a follower has less work than a leader.
@@ -32,9 +32,10 @@ type slowLeaders struct {
 type slowHistory struct {
 	// slowTick is the last tick at which the peer had relapseScore.
 	slowTick uint64
-	// backoffTicks was set at depositionTick, when the peer was last deposed after a backoff had ended.
-	backoffTicks, depositionTick uint64
-	isDeposed                    bool
+	// backoffTicks was set at backoffStartTick, when the peer was last found slow as a leader.
+	backoffTicks, backoffStartTick uint64
+	// isEpisodeCounted means that the peer has not been fast since then.
+	isEpisodeCounted bool
 }
 
 // deposition makes a follower ignore the leader of one term until expiry.
@@ -74,6 +75,10 @@ func (s *slowLeaders) tick() {
 				s.latency.probe(voter.Node())
 			}
 		}
+		if !s.latency.findsSlow(s.options.Node, leader) {
+			continue
+		}
+		s.startBackoff(leader)
 		if s.now >= g.deposition.retryTick && s.hasMajorityAgainst(g, leader) {
 			s.deposeLeader(g)
 		}
@@ -87,42 +92,47 @@ func (s *slowLeaders) updateHistory(p *peerLatency) {
 		history.slowTick = s.now
 	case !wasSlow:
 		return
-	case s.isFitToLead(p.node):
-		history.isDeposed = false
-		if s.now >= history.depositionTick+2*maxSlowBackoffTicks {
+	case p.slowScore == 0:
+		history.isEpisodeCounted = false
+		if s.now >= history.backoffStartTick+2*maxSlowBackoffTicks {
 			history.backoffTicks = 0
 		}
 	}
 	s.history[p.node] = history
 }
 
-// hasMajorityAgainst reports whether this voter and enough others to elect a successor find leader slow. A node in its backoff
+// hasMajorityAgainst reports whether enough voters to elect a successor, this one included, find leader slow. A node in its backoff
 // does not count, so a shard that overloads whichever node leads it moves less and less often.
 func (s *slowLeaders) hasMajorityAgainst(g *group, leader topology.NodeID) bool {
 	membership := g.core.Membership()
-	if !membership.IsVoter(g.core.ID()) || g.core.IsRecovering() || !s.latency.findsSlow(s.options.Node, leader) {
+	if !membership.IsVoter(g.core.ID()) || g.core.IsRecovering() {
 		return false
 	}
 	count := 0
 	for _, voter := range membership.Voters {
-		if node := voter.Node(); s.latency.findsSlow(node, leader) && !s.history[node].isDeposed {
+		if node := voter.Node(); s.latency.findsSlow(node, leader) && (s.history[node].backoffTicks == 0 || s.isFitToLead(node)) {
 			count++
 		}
 	}
 	return count > len(membership.Voters)/2
 }
 
-func (s *slowLeaders) deposeLeader(g *group) {
-	node := g.core.Leader().Node()
-	if history := s.history[node]; !history.isDeposed {
-		history.isDeposed, history.depositionTick = true, s.now
-		history.backoffTicks = min(max(2*history.backoffTicks, minSlowBackoffTicks), maxSlowBackoffTicks)
-		s.history[node] = history
-		s.options.Logger.Warn("a node answers much more slowly than the others, which take over its shards",
-			"slow_node", node, "backoff", TickInterval*time.Duration(history.backoffTicks))
+// startBackoff follows this node's own verdict on a leader. The election may be over before the verdicts of the others arrive.
+func (s *slowLeaders) startBackoff(node topology.NodeID) {
+	history := s.history[node]
+	if history.isEpisodeCounted {
+		return
 	}
+	history.isEpisodeCounted, history.backoffStartTick = true, s.now
+	history.backoffTicks = min(max(2*history.backoffTicks, minSlowBackoffTicks), maxSlowBackoffTicks)
+	s.history[node] = history
+	s.options.Logger.Warn("a leader answers much more slowly than the other nodes; it loses its shards if they agree",
+		"slow_node", node, "backoff", TickInterval*time.Duration(history.backoffTicks))
+}
+
+func (s *slowLeaders) deposeLeader(g *group) {
 	s.counters.Depositions++
 	g.deposition = deposition{leader: g.core.Leader(), term: g.core.Term(), expiry: s.now + ElectionTicks, retryTick: s.now + depositionRetryTicks}
-	g.suspectLeader(node)
+	g.suspectLeader(g.core.Leader().Node())
 	s.queueAdvance(g)
 }
