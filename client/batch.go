@@ -14,7 +14,10 @@ import (
 )
 
 // Source is a bucket, a measurement and a tag set. It is immutable; create it once and reuse it.
-type Source struct{ key []byte }
+type Source struct {
+	key      []byte
+	hasAlias bool
+}
 
 // NewSource returns a source. An empty bucket is the default bucket, and "wind/autogen" is the bucket "wind".
 func NewSource(bucket, measurement string, tags map[string]string) (Source, error) {
@@ -22,7 +25,7 @@ func NewSource(bucket, measurement string, tags map[string]string) (Source, erro
 		return Source{}, errors.New("the measurement is empty")
 	}
 	labels := []row.Label{{Name: row.MeasurementLabel, Value: measurement}}
-	if bucket = row.NormalizeBucket(bucket); bucket != "" {
+	if bucket != "" && bucket != row.DefaultBucket { // See buckets.go for other aliases.
 		labels = append(labels, row.Label{Name: row.BucketLabel, Value: bucket})
 	}
 	for name, value := range tags {
@@ -36,7 +39,7 @@ func NewSource(bucket, measurement string, tags map[string]string) (Source, erro
 	if err := row.ValidateSourceKey(key); err != nil {
 		return Source{}, err
 	}
-	return Source{key: key}, nil
+	return Source{key: key, hasAlias: row.HasBucketAlias(key)}, nil
 }
 
 // Field is a name and a typed value.
@@ -83,6 +86,7 @@ type Batch struct {
 
 	rows     []byte // Named rows.
 	rowCount int
+	hasAlias bool // Add has seen a bucket that is not normalized.
 }
 
 var minTime, maxTime = time.Unix(0, math.MinInt64), time.Unix(0, math.MaxInt64)
@@ -126,6 +130,7 @@ func (b *Batch) Add(source Source, timestamp time.Time, fields ...Field) error {
 	row.PutNamedHeader(rows[start:], valuesOffset, timestamp.UnixNano())
 	b.rows = rows
 	b.rowCount++
+	b.hasAlias = b.hasAlias || source.hasAlias
 	return nil
 }
 

@@ -150,6 +150,8 @@ type Receipt struct {
 	failureState failureState
 	// storedRows holds the indexes of the rows that a failed batch is known to have stored.
 	storedRows []int
+	// hasAlias means that a bucket of rows is not normalized. claimRows sets it.
+	hasAlias bool
 }
 
 // Wait returns nil once every row is persisted on a majority. If ctx ends first,
@@ -218,7 +220,11 @@ func (c *Client) Send(ctx context.Context, batch *Batch) (*Receipt, error) {
 	if err := c.queuedBytes.Acquire(ctx, receipt.chargedBytes); err != nil {
 		return nil, c.explainTimeout(ctx)
 	}
-	if err := c.enqueue(receipt, cmp.Or(batch.ID, rand.Text()), batch.rows); err != nil {
+	rows := batch.rows
+	if batch.hasAlias && batch.ID == "" {
+		rows = normalizeBuckets(rows)
+	}
+	if err := c.enqueue(receipt, cmp.Or(batch.ID, rand.Text()), rows); err != nil {
 		c.queuedBytes.Release(receipt.chargedBytes)
 		return nil, err
 	}

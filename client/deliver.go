@@ -59,6 +59,10 @@ type deliveryPlan struct {
 	// rows and fingerprint are those of the whole batch, also in a successor.
 	rows        []byte
 	fingerprint uint64
+	// aliasedRows holds the rows as given if a bucket of theirs is not normalized. It is nil in a successor.
+	aliasedRows []byte
+	// changesShards means that the delivery only cancels its ID, and that its successors have the normalized rows.
+	changesShards bool
 	// deliveries collects the deliveries of the batch and its successors.
 	deliveries *[]*delivery
 	// isInherited means that an earlier Client may have sent the batch.
@@ -97,9 +101,13 @@ type part struct {
 func (c *Client) deliverBatch(receipt *Receipt) error {
 	for {
 		var deliveries []*delivery
-		refused, err := deliverRows(&deliveryPlan{
+		plan := &deliveryPlan{
 			client: c, id: receipt.id, rows: receipt.rows, fingerprint: xxh3.Hash(receipt.rows), isInherited: receipt.isInherited, deliveries: &deliveries,
-		})
+		}
+		if receipt.hasAlias {
+			plan.aliasedRows = receipt.rows
+		}
+		refused, err := deliverRows(plan)
 		switch {
 		case errors.Is(err, errClusterChanged):
 		case err != nil:
@@ -235,6 +243,10 @@ const maxResultsBytes = 256 << 20
 
 // sendParts sends parts, which ascend by destination, to one node and updates them.
 func (d *delivery) sendParts(target *node, parts []*part) {
+	if d.changesShards {
+		d.cancelParts(target, parts, errBucketAlias, true)
+		return
+	}
 	var request binarywrite.Request
 	for _, p := range parts {
 		request.Parts = append(request.Parts, p.sent)

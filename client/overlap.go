@@ -30,6 +30,10 @@ func (x *overlapIndex) claimRows(receipt *Receipt) (claims map[uint64]row.TimeRa
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		key, _ := current.Names()
+		if row.HasBucketAlias(key) {
+			receipt.hasAlias = true
+			key = row.AppendKeyWithBucket(nil, key, row.NormalizeBucket(row.FindLabel(key, row.BucketLabel)))
+		}
 		source := xxh3.Hash(key)
 		timestamp := current.Timestamp()
 		times, found := claims[source]

@@ -72,6 +72,9 @@ type pendingRow struct {
 // beginSession starts the delivery anew, in another cluster.
 func (d *delivery) beginSession(current *session) {
 	*d = delivery{deliveryPlan: d.deliveryPlan, session: current, maxTimestamp: math.MinInt64}
+	if d.aliasedRows != nil {
+		d.chooseBucketNames()
+	}
 	selected := d.indexes
 	for index, rows := 0, d.rows; len(rows) > 0; index++ {
 		pending := pendingRow{index: index}

@@ -78,7 +78,7 @@ func (d *delivery) handleRefusal(target *node, parts []*part, refusal *StatusErr
 }
 
 // cancelParts finishes the parts whose shards answer. The first round records the ID, and the second tells whether it was free.
-func (d *delivery) cancelParts(target *node, parts []*part, refusal *StatusError, maySplit bool) {
+func (d *delivery) cancelParts(target *node, parts []*part, refusal error, maySplit bool) {
 	if err := d.retainTurbines(target, parts); err != nil {
 		for _, p := range parts {
 			p.err = fmt.Errorf("%s; canceling the batch ID: %w", refusal.Error(), err)
@@ -149,7 +149,7 @@ func (d *delivery) planSuccessors() (plans []*deliveryPlan) {
 		}
 		slices.Sort(indexes)
 		count := 1
-		if kind == underSameID || d.client.config.SplitLargeBatches {
+		if kind == underSameID || d.client.config.SplitLargeBatches && !d.changesShards {
 			count = pieceCount
 		}
 		for piece, length := 0, d.span.end-d.span.start; piece < count && len(indexes) > 0; piece++ {
@@ -164,6 +164,9 @@ func (d *delivery) planSuccessors() (plans []*deliveryPlan) {
 			}
 			if kind == underNewID {
 				plan.id, plan.isInherited = deriveBatchID(d.id, fmt.Sprint(span.start, span.end)), d.isInherited
+			}
+			if kind == underNewID && d.changesShards {
+				plan.id, plan.rows = deriveBatchID(d.id, "bucket"), normalizeBuckets(d.rows)
 			}
 			plans = append(plans, plan)
 			indexes = indexes[rowCount:]

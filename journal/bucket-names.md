@@ -17,6 +17,10 @@ The check needs each row's source key, which the cache does not hold, so such a 
 A binary request from an earlier client or spool is normalized by the node, which withholds the IDs, because the client would compute name checksums from its own spelling. The client has chosen the shards,
 so a row that would move keeps its name; refusing it would lose it.
 
+A program that built a batch again with an upgraded Go client got another fingerprint, because `NewSource` normalized the name. A batch with the program's own ID now keeps the names as given, in the spool too.
+If no row would move, it is sent normalized under that fingerprint. Otherwise the client cancels the ID on the old shards, and delivers the rows of those that lacked it as a normalized successor. A lookup would have needed a new message, which 0.5.0 refuses.
+One case is still stored twice, and merged later: such a batch that 0.5.0 had divided after a 413, since its shards show only the cancellation.
+
 Stored data is merged by export, import and deletion. Merging at read time would have had to resolve duplicates between two series on different shards.
 
 ## Remote write

@@ -110,7 +110,8 @@ func (r *requestState) buildBinaryParts(body []byte, partLimitBytes int) error {
 		commands = row.AppendBatchHeader(commands, header)
 		var isRenamed bool
 		if summary.NamedRowCount > 0 {
-			commands, isRenamed = appendNormalizedRows(commands, part.Rows, r.writer.layout)
+			// The client has chosen the shard, so a row that would belong to another keeps its name.
+			commands, isRenamed = row.AppendNormalizedRows(commands, part.Rows, r.writer.layout.HasSameDestination)
 		} else {
 			commands = append(commands, part.Rows...)
 		}

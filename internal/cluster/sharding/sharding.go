@@ -118,3 +118,9 @@ type Route struct {
 	Destination
 	Epoch Epoch
 }
+
+// HasSameDestination reports whether two source keys are always written to the same shard.
+func (l Layout) HasSameDestination(first, second []byte) bool {
+	key := l.FindKey(first)
+	return key == l.FindKey(second) && (key != Key{} || l.HashSource(first) == l.HashSource(second))
+}

@@ -60,3 +60,30 @@ func (r Row) AppendWithKey(dst, key []byte) []byte {
 	PutNamedHeader(dst[start:], valuesOffset, r.Timestamp())
 	return dst
 }
+
+// AppendNormalizedRows appends valid rows, with the bucket of each named one normalized if mayRename is true for its two source keys.
+// The result is never longer.
+func AppendNormalizedRows(dst, rows []byte, mayRename func(key, normalizedKey []byte) bool) (_ []byte, isRenamed bool) {
+	var normalizedKey []byte
+	for len(rows) > 0 {
+		var current Row
+		current, rows = NextRow(rows)
+		if current.Named() {
+			if key, _ := current.Names(); HasBucketAlias(key) {
+				normalizedKey = AppendKeyWithBucket(normalizedKey[:0], key, NormalizeBucket(FindLabel(key, BucketLabel)))
+				if len(normalizedKey) > 0 && mayRename(key, normalizedKey) {
+					dst, isRenamed = current.AppendWithKey(dst, normalizedKey), true
+					continue
+				}
+			}
+		}
+		dst = append(dst, current...)
+	}
+	return dst, isRenamed
+}
+
+// HasBucketAlias reports whether NormalizeBucket changes the bucket of a source key.
+func HasBucketAlias(key []byte) bool {
+	bucket := FindLabel(key, BucketLabel)
+	return len(NormalizeBucket(bucket)) < len(bucket)
+}
