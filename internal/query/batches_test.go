@@ -32,19 +32,19 @@ func requireLatest(t *testing.T, service *query.Service, written model) {
 // The node's own replica fails at its last source, the only one that needs the disk.
 func TestLatestOutlastsDamageInMidShard(t *testing.T) {
 	t.Parallel()
-	const turbineCount = 200
-	for sizeBytes, expectedStreamedCount := range map[int]int64{10: 0, 10_000: 0, 50_000: 1} {
+	const turbineCount = 12 // As in writeLongSeries.
+	for sizeBytes, expectedStreamedCount := range map[int]int64{10: 0, 60_000: 0, 600_000: 1} {
 		damaged := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, AllowsPeerReads: true})
 		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
-		written := model{}
+		var written model
 		for _, target := range []*querytest.Cluster{damaged, cluster} {
-			writeLogs(target, written, turbineCount, 10, origin)
+			written = writeLongSeries(target)
 			target.Compact()
-			writeLogs(target, written, turbineCount-1, sizeBytes, origin+minute)
+			writeLogs(target, written, turbineCount-1, sizeBytes, origin+day)
 			target.SetLeader(0, 2)
 		}
 		if expectedStreamedCount == 0 { // Nothing of the failed read may remain in the answer.
-			writeLogs(cluster, written, turbineCount, sizeBytes, origin+hour)
+			writeLogs(cluster, written, turbineCount, sizeBytes, origin+2*day)
 		}
 		damaged.FailDiskReads()
 		cluster.Services[0].WrapEngine(func(query.Engine) query.Engine { return damaged.Services[0].GetEngine() })
