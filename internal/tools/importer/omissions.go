@@ -49,10 +49,8 @@ func createOmissionFile() (*omissionFile, error) {
 }
 
 func (f *omissionFile) writeBlock(omitted *omissions) error {
-	err := binary.Write(f.output, binary.LittleEndian, omitted.omissionHeader)
-	if err == nil {
-		_, err = f.output.Write(omitted.mask)
-	}
+	_ = binary.Write(f.output, binary.LittleEndian, omitted.omissionHeader) // The next write returns its error.
+	_, err := f.output.Write(omitted.mask)
 	return err
 }
 

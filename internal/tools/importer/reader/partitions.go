@@ -68,9 +68,6 @@ func applyPartitions(in *input, s *sample, options Options) (_ *Options, unclear
 }
 
 func unescapePartition(text string) string {
-	unescaped, err := url.PathUnescape(text)
-	if err != nil {
-		return text // Not every writer escapes a percent sign.
-	}
-	return unescaped
+	unescaped, _ := url.PathUnescape(text) // Empty after an error: not every writer escapes a percent sign.
+	return cmp.Or(unescaped, text)
 }

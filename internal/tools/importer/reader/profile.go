@@ -20,16 +20,6 @@ const (
 	maxRowsPerKey   = 64
 )
 
-// hashSet is a set of hashes.
-type hashSet map[uint64]struct{}
-
-// add reports whether hash is new.
-func (s hashSet) add(hash uint64) bool {
-	previousCount := len(s)
-	s[hash] = struct{}{}
-	return len(s) > previousCount
-}
-
 // keyProfile shows how the rows that share a key differ. A row's key is its tags, field name and timestamp.
 // It holds the keys with the lowest hashes, which are a uniform sample of the whole file, and all keys of a small one.
 type keyProfile struct {
@@ -95,11 +85,11 @@ type separation struct {
 }
 
 func (k *keyProfile) measureSeparation(index int) separation {
-	pairs, values := hashSet{}, hashSet{}
+	pairs, values := map[uint64]bool{}, map[uint64]bool{}
 	for keyHash, group := range k.groups {
 		for _, cells := range group.rows {
-			pairs.add(combineHashes(keyHash, cells[index]))
-			values.add(cells[index])
+			pairs[combineHashes(keyHash, cells[index])] = true
+			values[cells[index]] = true
 		}
 	}
 	return separation{keyCount: len(k.groups), pairCount: len(pairs), valueCount: len(values)}

@@ -86,7 +86,7 @@ func (t *table) isText(cells []row.Value) bool {
 		return true
 	}
 	timeText := t.readTimeCell(cells)
-	if t.times.isDate(timeText) || hasMoreDigitsThanLetters(timeText) || failedTimePattern.Match(timeText) {
+	if t.times.isDate(timeText) || countRunes(timeText, unicode.IsDigit) > countRunes(timeText, unicode.IsLetter) || failedTimePattern.Match(timeText) {
 		return false
 	}
 	if key := headerKey(cells[0].Text); len(key) > 0 && t.headerLines[string(key)] != nil {
@@ -115,25 +115,13 @@ func (t *table) readTimeCell(cells []row.Value) []byte {
 	return trimCell(cells[t.timeColumn].Text)
 }
 
-func countDigits(text []byte) (digitCount int) {
-	for _, character := range text {
-		if '0' <= character && character <= '9' {
-			digitCount++
-		}
-	}
-	return digitCount
-}
-
-func hasMoreDigitsThanLetters(text []byte) bool {
-	excessCount := 0
+func countRunes(text []byte, isCounted func(rune) bool) (runeCount int) {
 	for _, character := range string(text) {
-		if unicode.IsDigit(character) {
-			excessCount++
-		} else if unicode.IsLetter(character) {
-			excessCount--
+		if isCounted(character) {
+			runeCount++
 		}
 	}
-	return excessCount > 0
+	return runeCount
 }
 
 // textLineCheck stops an import at text between two data rows, which may name another source or zone for the rows below it.
@@ -184,7 +172,7 @@ func (c *textLineCheck) hasDamagedTime(cells []row.Value) bool {
 		return true
 	}
 	isCut := len(cells) == c.timeColumn+1 && len(text) > 0 && isDigits(text[:1])
-	return isCut || 2*countDigits(text) > countDigits(c.parser.timeText)
+	return isCut || 2*countRunes(text, unicode.IsDigit) > countRunes(c.parser.timeText, unicode.IsDigit)
 }
 
 func (c *textLineCheck) isCommentedRow(cells []row.Value) bool {
