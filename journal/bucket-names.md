@@ -14,6 +14,8 @@ Below format 6 a new such batch gets the name as sent, because its retry may rea
 
 The check needs each row's source key, which the cache does not hold, so such a batch is parsed without the cache. Its cost was not measured.
 
+The record of a line that 0.5.0 had refused holds the name as sent too, so the normalized retry got 204 for a line that was never stored. The leader now also looks for each row under the two aliases of its bucket.
+
 A binary request from an earlier client or spool is normalized by the node, which withholds the IDs, because the client would compute name checksums from its own spelling. The client has chosen the shards,
 so a row that would move keeps its name; refusing it would lose it.
 

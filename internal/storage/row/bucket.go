@@ -7,6 +7,9 @@ const DefaultBucket = "default"
 
 const defaultRetentionPolicy = "autogen"
 
+// BucketAliasSuffixes are what InfluxDB's clients append to a database's name for its default retention policy.
+var BucketAliasSuffixes = [...]string{"/", "/" + defaultRetentionPolicy}
+
 // FormatBucket returns the bucket of an InfluxDB 1 database and retention policy, as
 // InfluxDB 2 names it. Either may be empty.
 func FormatBucket(database, retentionPolicy string) string {

@@ -39,7 +39,8 @@ func (f Fingerprints) At(index int) uint64 {
 
 // AppendRow appends the fingerprint of a named row.
 func (f Fingerprints) AppendRow(named Row) Fingerprints {
-	return binary.LittleEndian.AppendUint64(f, FingerprintNamedRow(named))
+	sourceKey, _ := named.Names()
+	return binary.LittleEndian.AppendUint64(f, FingerprintNamedRow(named, sourceKey))
 }
 
 // Fingerprint identifies a row within its request by its source key, timestamp and field names,
@@ -54,10 +55,10 @@ func NewFingerprint(sourceKey []byte, timestamp int64) Fingerprint {
 // AddField adds the name of one of the row's fields, in any order.
 func (f *Fingerprint) AddField(name []byte) { f.Sum += xxh3.HashSeed(name, f.seed) }
 
-// FingerprintNamedRow returns the Fingerprint.Sum of a named row.
-func FingerprintNamedRow(named Row) uint64 {
-	key, names := named.Names()
-	fingerprint := NewFingerprint(key, named.Timestamp())
+// FingerprintNamedRow returns the Fingerprint.Sum that a named row would have with sourceKey.
+func FingerprintNamedRow(named Row, sourceKey []byte) uint64 {
+	_, names := named.Names()
+	fingerprint := NewFingerprint(sourceKey, named.Timestamp())
 	for len(names) > 0 {
 		var name []byte
 		name, names = NextName(names)

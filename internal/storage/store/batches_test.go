@@ -192,3 +192,24 @@ func TestLookupOfALiveBatchDoesNotAllocate(t *testing.T) {
 		t.Errorf("a lookup allocates %v times, expected 0", allocationCount)
 	}
 }
+
+// Release 0.5.0 recorded the name as sent, and a retry has the normalized one.
+func TestOmissionUnderABucketAliasIsFound(t *testing.T) {
+	encodeRows := func(bucket string, fields ...string) (rows []byte) {
+		key := row.AppendKeyWithBucket(nil, row.AppendLabel(nil, "turbine", "t1"), []byte(bucket))
+		for _, field := range fields {
+			rows = row.AppendNamedRow(rows, key, 10, row.NamedField{Name: field, Value: row.FloatValue(1)})
+		}
+		return rows
+	}
+	for _, alias := range []string{"wind/autogen", "wind/", "default/autogen"} {
+		replica := openReplica(t, memfs.New(), makeSmallOptions())
+		header := row.BatchHeader{HasID: true, HasNamedRows: true, Key: row.BatchKey{ID: 1, Content: 2, MaxTimestamp: 10}}
+		command := append(row.AppendBatchHeader(nil, header), encodeRows(alias, "stored")...)
+		replica.applyNext(row.AppendOmissions(command, row.Omissions{Fingerprints: row.Fingerprints{}.AppendRow(encodeRows(alias, "omitted"))}))
+		retry := slices.Concat(encodeRows(row.NormalizeBucket(alias), "stored", "omitted"), encodeRows("other", "omitted"))
+		if ordinals, err := replica.Batches().FindOmittedRows(header.Key, retry, replica.Catalog()); err != nil || !slices.Equal(ordinals, []int{1}) {
+			t.Errorf("%s: the omitted rows are %v with error %v, expected [1]", alias, ordinals, err)
+		}
+	}
+}

@@ -1,7 +1,9 @@
 package dedup
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -30,12 +32,23 @@ func deriveOmissionKey(key row.BatchKey, fingerprint uint64) row.BatchKey {
 // The rows have passed Store.CheckIDs with names as the store's catalog. It may read segments.
 func (x *Index) FindOmittedRows(key row.BatchKey, rows []byte, names *catalog.Catalog) (ordinals []int, err error) {
 	var fingerprints row.Fingerprints
+	var aliasKey []byte
 	for len(rows) > 0 {
 		var encoded row.Row
 		encoded, rows = row.NextRow(rows)
-		fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, names))
+		sourceKey := findSourceKey(encoded, names)
+		fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, sourceKey, names))
+		for _, suffix := range row.BucketAliasSuffixes { // Release 0.5.0 recorded an omission under the bucket name as sent.
+			alias := cmp.Or(string(row.FindLabel(sourceKey, row.BucketLabel)), row.DefaultBucket) + suffix
+			aliasKey = row.AppendKeyWithBucket(aliasKey[:0], sourceKey, []byte(alias))
+			fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, aliasKey, names))
+		}
 	}
-	return x.FindOmissions(key, fingerprints)
+	ordinals, err = x.FindOmissions(key, fingerprints)
+	for index := range ordinals {
+		ordinals[index] /= 1 + len(row.BucketAliasSuffixes)
+	}
+	return slices.Compact(ordinals), err
 }
 
 // FindOmissions returns the ordinals of the fingerprints that the applied batch with key has omitted. It may read segments.
@@ -75,11 +88,20 @@ func (x *Index) HasCompleteOmissions(key row.BatchKey) (isComplete bool, err err
 	return isComplete, err
 }
 
-func fingerprintRow(encoded row.Row, names *catalog.Catalog) uint64 {
-	if encoded.Named() {
-		return row.FingerprintNamedRow(encoded)
+func findSourceKey(encoded row.Row, names *catalog.Catalog) []byte {
+	if !encoded.Named() {
+		return names.SourceKey(encoded.Source())
 	}
-	fingerprint := row.NewFingerprint(names.SourceKey(encoded.Source()), encoded.Timestamp())
+	sourceKey, _ := encoded.Names()
+	return sourceKey
+}
+
+// fingerprintRow returns the fingerprint that encoded would have with sourceKey.
+func fingerprintRow(encoded row.Row, sourceKey []byte, names *catalog.Catalog) uint64 {
+	if encoded.Named() {
+		return row.FingerprintNamedRow(encoded, sourceKey)
+	}
+	fingerprint := row.NewFingerprint(sourceKey, encoded.Timestamp())
 	for cursor := encoded.Values(); cursor.Next(); {
 		fingerprint.AddField([]byte(names.FieldName(encoded.Source(), cursor.Field)))
 	}
