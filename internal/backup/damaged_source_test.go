@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // newDamagedEngine returns an engine that has found a flipped bit in a data page of its only segment.
@@ -39,13 +39,21 @@ func TestBackupSucceedsOnceTheDamagedReadingsHaveExpired(t *testing.T) {
 }
 
 // Expired readings stay until final rollups replace them, which cannot be computed from a damaged segment.
-func TestKnownIssueDamagedSoleReplicaBlocksBackups(t *testing.T) {
+func TestBackupSucceedsAfterTheDeletionThatItsErrorNames(t *testing.T) {
 	engine := newDamagedEngine(t)
 	engine.applyCommand(store.EncodeRetention(segment.Day, math.MinInt64))
 	requireNoError(t, errors.Join(engine.Flush(t.Context(), 0), engine.store.Compact(t.Context())))
 	_, err := newDirectory(memfs.New()).Create(t.Context(), engine.buildOptions(nil))
-	if err != nil && !errors.Is(err, store.ErrCorruption) {
-		t.Fatalf("Create returned %v, expected ErrCorruption", err)
+	selectors, times := engine.store.FindDamageDeletion()
+	if !errors.Is(err, store.ErrCorruption) || len(selectors) == 0 || !strings.Contains(err.Error(), "sensorlog delete '"+selectors[0]) {
+		t.Fatalf("Create returned %v, expected ErrCorruption with a deletion of %v", err, selectors)
 	}
-	knownissue.ExpectFailure(t, err)
+	command, err := store.EncodeDeletion(selectors, times)
+	requireNoError(t, err)
+	deletion := engine.store.NewDeletion(command)
+	requireNoError(t, deletion.Resolve(t.Context()))
+	engine.applyCommand(deletion.Command())
+	requireNoError(t, errors.Join(engine.Flush(t.Context(), 0), engine.store.Compact(t.Context())))
+	_, err = newDirectory(memfs.New()).Create(t.Context(), engine.buildOptions(nil))
+	requireNoError(t, err)
 }

@@ -262,7 +262,7 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus)
 				"Wait. If the lag does not fall, check the node's disk, its network to the leaders, and --transfer-rate.")
 		case replica.State == ReplicaDamaged && len(voters) == 1:
 			list.add(observation.SeverityWarning, "Shards with damaged files on "+replica.Node+", their only replica", name,
-				"They cannot be replicated or backed up. Restore a backup, or delete the unreadable sources; if the damage remains, export the rest into a new cluster.")
+				"They cannot be replicated or backed up. Restore a backup, or run the deletion that `sensorlog verify` prints; if the damage remains, export the rest into a new cluster.")
 		case replica.State == ReplicaDamaged:
 			list.add(observation.SeverityWarning, "Shards with damaged files on "+replica.Node, name, "They are repaired from a peer. Check the disk.")
 		case replica.State == ReplicaMissing:

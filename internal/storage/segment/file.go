@@ -38,6 +38,7 @@ type File struct {
 	path              string
 	id                uint64
 	damaged           atomic.Bool
+	isUnopenable      atomic.Bool
 	disablesReadahead bool // That of the kernel.
 	skipsChecksums    bool // See readUnverifiedFooter.
 	isObject          bool // See OpenObject.
@@ -57,8 +58,18 @@ func NewFile(cache *Cache, fileSystem vfs.FS, path string, size int64, info Info
 // Path returns the path of the file.
 func (f *File) Path() string { return f.path }
 
-// Damaged reports whether any read of the file has found corruption.
-func (f *File) Damaged() bool { return f.damaged.Load() }
+// Damaged reports whether any read of the file has found corruption, or the file IsUnopenable.
+func (f *File) Damaged() bool { return f.damaged.Load() || f.IsUnopenable() }
+
+// IsUnopenable reports whether the last attempt to open the file failed for a cause of its own, such as its permissions.
+// That error is no ErrCorruption, so a start fails instead of quarantining intact files, and a later read can end the state.
+func (f *File) IsUnopenable() bool { return f.isUnopenable.Load() }
+
+// isPersistent reports whether the operating system's err is about a file, and not about a shortage in the process.
+func isPersistent(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && !errno.Temporary() && errno != syscall.ENOMEM
+}
 
 // ReportCorruption marks the file as damaged, and returns cause as an ErrCorruption that names the file.
 func (f *File) ReportCorruption(cause error) error {
@@ -109,6 +120,7 @@ func (f *File) readUnverified(dst []byte, offset int64) (err error) {
 	}
 	if f.handle == nil {
 		handle, err := f.fileSystem.Open(f.path)
+		f.isUnopenable.Store(isPersistent(err) && !f.isObject)
 		if err != nil {
 			return err
 		}
@@ -145,7 +157,7 @@ func (f *File) readPages(dst []byte, firstPage, endPage int64) ([]byte, error) {
 		return dst, nil
 	case f.isObject:
 		return dst[:start], wrapObjectError(f.path, err)
-	case errors.Is(err, ErrCorruption), errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
+	case errors.Is(err, ErrCorruption), errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO), errors.Is(err, syscall.EBADMSG):
 		return dst[:start], f.ReportCorruption(err)
 	default:
 		return dst[:start], fmt.Errorf("%w %s: %w", ErrRead, f.path, err)

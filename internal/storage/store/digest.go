@@ -91,7 +91,7 @@ func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint
 			})
 		}
 		if err != nil {
-			return Digest{}, err
+			return Digest{}, s.store.addDamageRemedy(err)
 		}
 	}
 	return digest, nil

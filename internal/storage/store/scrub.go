@@ -43,6 +43,13 @@ func (s *Store) Scrub(maxBytes int64) error {
 			return err
 		}
 	}
+	for _, stored := range snapshot.state.Version.Files {
+		if stored.IsUnopenable() { // Its permissions may have been corrected.
+			if _, err := s.versions.VerifyRange(stored, make([]byte, 1), 0); err != nil {
+				return err
+			}
+		}
+	}
 	buffer := make([]byte, max(0, min(maxBytes, scrubReadBytes, snapshot.state.Version.SizeBytes+snapshot.state.Version.RollupBytes)))
 	for maxBytes > 0 {
 		var next *manifest.StoredFile

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -163,7 +162,7 @@ func (p *PinnedSegment) Descriptor() Descriptor { return p.descriptor }
 // CheckDamage returns an ErrCorruption if a read of the file has found damage.
 func (p *PinnedSegment) CheckDamage() error {
 	if p.stored.Damaged() {
-		return p.stored.ReportCorruption(errors.New("it awaits a repair from another replica; see sensorlog status"))
+		return p.store.addDamageRemedy(fmt.Errorf("file %s: %w: it awaits a repair from another replica; see sensorlog status", p.stored.Path(), ErrCorruption))
 	}
 	return nil
 }

@@ -95,7 +95,11 @@ func (t taskStep) advance(result Result) Action {
 	case taskVerifying:
 		return t.handleVerification(result)
 	case taskDropping:
-		t.orphans, t.dropErr = t.orphans[1:], errors.Join(t.dropErr, result.Err)
+		// The move is complete, and the status reports a failed disk by itself. Later tasks try again, because a drop frees a full one.
+		if !t.state.observed.HasDiskFailure(t.orphans[0].Node()) {
+			t.dropErr = errors.Join(t.dropErr, result.Err)
+		}
+		t.orphans = t.orphans[1:]
 		return t.dropNextOrphan()
 	}
 	panic(fmt.Sprintf("the task of shard %d has unknown phase %d", t.Shard, t.phase))

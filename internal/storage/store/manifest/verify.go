@@ -18,7 +18,7 @@ func (s *VersionSet) VerifyRange(stored *StoredFile, buffer []byte, offset int64
 		stored.Close() // An open descriptor would hide that the file was deleted.
 	}
 	size, err := stored.ReadVerified(buffer, offset)
-	if !errors.Is(err, segment.ErrCorruption) {
+	if !errors.Is(err, segment.ErrCorruption) && !stored.IsUnopenable() {
 		return size, err
 	}
 	if filepath.Ext(stored.Path()) == RollupSuffix {
