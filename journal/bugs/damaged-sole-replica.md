@@ -1,6 +1,6 @@
 # A damaged segment of a sole replica blocks replication and backups
 
-**Found by** an independent model's test of forced recoveries, on real processes. **It is still open for readings that are neither deleted nor expired** (`TestKnownIssueDamagedSoleReplicaBlocksBackups`).
+**Found by** an independent model's test of forced recoveries, on real processes.
 
 **Symptom.** After one flipped bit on a single node, or on the survivor of a forced recovery, the shard got no further replica, and every backup failed with `unexpected EOF`.
 `status` said that a peer repairs the file. Writes, and reads of other pages, still worked.
@@ -22,3 +22,15 @@ A backup names the damaged file, because the node now checks for known damage be
 
 An independent model's test found that deleting exactly the damaged day, or one field after another, repairs nothing. A block's bounds are rounded outward, and its fields are listed inside it,
 so an unreadable block may hold more than such a deletion covers. Skipping it would be a guess; the manual names the deletion that works.
+
+## The error names the deletion
+
+An operator had to find the unreadable sources by queries, and guess a range. The errors of `verify` and `backup` now scan the damaged segment as its rewrite would, and print the one `delete` command that lets it pass
+(`TestBackupSucceedsAfterTheDeletionThatItsErrorNames`, `TestVerifyNamesTheDeletionThatRepairsASoleReplica`). A command `shard discard-damaged` was not built: `delete` already has the preview, the confirmation and the log entry.
+Damage in a shared section still has no such way out.
+
+## A file that cannot be opened
+
+It was bypassed by reads, but not repaired. Treating every persistent error as corruption was rejected by reading: a start after a wrong `chown` would quarantine intact files, and a single node would lose them.
+So it is a state of its own, which counts as damage for repairs and the status, and ends when the file opens. A repair creates its file first, so an unwritable directory starts no download
+(`TestSegmentThatCannotBeOpenedIsRepaired`, `TestCorrectedPermissionsEndTheDamage`).

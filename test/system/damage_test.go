@@ -175,3 +175,41 @@ func TestSegmentsDamagedUnderARunningLeaderAreRepaired(t *testing.T) {
 	}
 	d.finishAndVerifyAlone()
 }
+
+func TestVerifyNamesTheDeletionThatRepairsASoleReplica(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1})
+	node := cluster.Nodes[0]
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range 10 {
+		writeUntilAcknowledged(cluster, node, fmt.Sprint(index), string(formatNoise(random)))
+	}
+	_, err := node.Run("backup", t.TempDir()) // It flushes the memtable.
+	requireNoError(t, err)
+	node.Stop()
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "replicas", "shards", "0-*", "*.segment"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("the segments are %v with error %v, expected at least one", paths, err)
+	}
+	content, err := os.ReadFile(paths[0])
+	requireNoError(t, err)
+	content[len(content)/8] ^= 1 // That is within the first of the four sources.
+	requireNoError(t, os.WriteFile(paths[0], content, 0o600))
+	node.Start()
+	cluster.WaitUntilReady()
+
+	output, err := node.Run("verify")
+	match := regexp.MustCompile(`sensorlog delete '(\S+)' --start (\S+) --end (\S+Z)`).FindStringSubmatch(fmt.Sprint(output, err))
+	if err == nil || match == nil {
+		t.Fatalf("verify printed %q with error %v, expected a deletion of one source", output, err)
+	}
+	_, err = node.Run("delete", match[1], "--start", match[2], "--end", match[3], "--confirm")
+	requireNoError(t, err)
+	cluster.WaitUntil("a backup succeeds", func() error {
+		_, err := node.Run("backup", t.TempDir())
+		return err
+	})
+	if readings, err := client.ReadReadings(node.URL, apiclient.Query{Selector: "v0"}); err != nil || len(readings) != 1500 {
+		t.Fatalf("the query returned %d readings with error %v, expected the 1500 of the other sources", len(readings), err)
+	}
+}

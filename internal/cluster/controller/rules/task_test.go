@@ -77,3 +77,31 @@ func TestSurplusVoterOnARemovedNodeIsRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestOrphanOnAFailedDiskIsNoStalledMove(t *testing.T) {
+	for diskFailure, isStalled := range map[string]bool{"": true, "input/output error": false} {
+		current := placementtest.NewMap(4, 1, 1, 1)
+		current.Group(0).Replicas = []topology.ReplicaID{1, 2, 3}
+		leader := observation.ReplicaReport{ID: 1, IsLeader: true, Voters: []topology.ReplicaID{1, 2, 3}}
+		observed := observation.NewSnapshot(current, map[topology.NodeID]*observation.NodeReport{
+			1: {Replicas: []observation.ReplicaReport{leader}},
+			2: {Replicas: []observation.ReplicaReport{{ID: 2}}},
+			3: {Replicas: []observation.ReplicaReport{{ID: 3}}},
+			4: {Replicas: []observation.ReplicaReport{{ID: 4, LastIndex: 9}}, DiskFailure: diskFailure},
+		})
+		state, now := NewState(time.Minute), time.Now()
+		for range 600 {
+			now = now.Add(time.Second)
+			state.BeginObservation()
+			tasks, _ := state.StartTasks(state.Step(observed, now))
+			state.StepTask(tasks[0], Result{}, current, now)
+			if action := state.StepTask(tasks[0], Result{Reply: replicaops.Reply{Report: &leader}}, current, now); action.Operation != replicaops.Drop {
+				t.Fatalf("the action is %+v, expected a drop", action)
+			}
+			state.StepTask(tasks[0], Result{Err: errors.New("timeout")}, current, now)
+		}
+		if causes := state.moves.findStalledMoves(observed, nil, now); (len(causes) > 0) != isStalled {
+			t.Errorf("with the disk failure %q the stalled moves are %v, expected one: %t", diskFailure, causes, isStalled)
+		}
+	}
+}
