@@ -91,7 +91,7 @@ inline collect_report(p, reporter) {
 
 inline list_membership(p, e) {
 	awaited = awaited | AWAITED_IN(e) | MEMBERS(e) & BIT(actor);
-	is_confirmed_learner = is_confirmed_learner && !HAS(entry[e].voters, actor) && COUNT(entry[e].voters) % 2 == 1 && IS_MAJORITY(poll[p].trusted, entry[e].voters);
+	is_confirmed_learner = is_confirmed_learner && !HAS(entry[e].voters, actor) && IS_MAJORITY(poll[p].trusted, entry[e].voters);
 	listed_voters = listed_voters | entry[e].voters;
 	needs_placement = needs_placement || !IS_MAJORITY(poll[p].trusted, entry[e].voters)
 }

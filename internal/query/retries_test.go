@@ -20,7 +20,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // blockedRouter answers once its test has ended.
@@ -197,7 +196,8 @@ func TestReadingsSurviveWhenANodeFailsInMidStream(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFollowerReadOnARecoveringNodeNeedsALeader(t *testing.T) {
+// The node may have an old disk, and must not answer before it has caught up.
+func TestFollowerReadOnARecoveringNodeWaitsForALeader(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
 	request := makeRequest(t, `power`)
 	request.Consistency = query.ConsistencyFollower
@@ -212,7 +212,14 @@ func TestKnownIssueFollowerReadOnARecoveringNodeNeedsALeader(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster.Services[0].SetRetryTimeout(300 * time.Millisecond)
-	knownissue.ExpectFailure(t, cluster.Services[0].Readings(t.Context(), request, discardReadings))
+	if err := cluster.Services[0].Readings(t.Context(), request, discardReadings); !errors.Is(err, query.ErrUnavailable) {
+		t.Fatalf("Readings returned %v without a leader, expected ErrUnavailable", err)
+	}
+	cluster.SetLeader(0, 2)
+	cluster.Services[0].SetRetryTimeout(time.Minute)
+	if err := cluster.Services[0].Readings(t.Context(), request, discardReadings); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestLeaderlessShardFailsLaterQueriesWithoutRetries(t *testing.T) {

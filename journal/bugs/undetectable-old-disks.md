@@ -37,4 +37,9 @@ So B still missed the evidence if A reported before C did, and then stayed silen
 Two attributes of the hard state now hold the vote's term and lineage, about 20 bytes (`TestLateEvidenceProvesTheLossOfASilentReplica`). The term is there because 0.5.0 keeps unknown attributes across later votes.
 
 **What remains.** B misses the evidence if two fingerprints collide, once in 255. Sending the whole lineage would change the report's format, and the neighboring history, in which C never voted, stays undetectable.
-Awaiting A's next report in that case is the regression above. A learner beside an even number of voters still awaits all of them, because its forgotten vote could decide an election (`TestKnownIssueLearnerOfFourVotersAwaitsADeadOne`).
+Awaiting A's next report in that case is the regression above. 
+**A learner beside an even number of voters** at first awaited all of them, because it and half of the voters are a majority. That was too cautious. Only a log that promotes the learner counts its vote.
+The present leader's log does not, and a later leader's promotion follows the reports, so such a log lacks the present leader's commit. It needs a voter that has that commit, whatever the learner votes
+(`TestLearnerOfFourVotersRecoversBesideADeadOne`, `TestForgottenVoteOfALearnerOfFourVotersElectsNoOldLog`).
+
+**Reclassified, not fixed:** an unclean reboot beside a dead peer, and an abandoned copy beside a lost disk. Each has the disks and messages of a history in which resuming loses an acknowledged write.

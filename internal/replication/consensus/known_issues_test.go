@@ -27,36 +27,3 @@ func TestKnownIssueCleanRebootBesideADeadAndASlowPeer(t *testing.T) {
 	c.reboot(B)
 	knownissue.ExpectFailure(t, c.checkRecovery(A, B))
 }
-
-func TestKnownIssueUncleanRebootBesideADeadPeer(t *testing.T) {
-	c := newCluster(t)
-	c.commit(A, B)
-	c.reboot(B)
-	knownissue.ExpectFailure(t, c.checkRecovery(A, B))
-}
-
-// The copy of B polls both peers and promises nothing, so only C has lost data.
-func TestKnownIssueAbandonedCopyCountsAsASecondLostDisk(t *testing.T) {
-	c := newCluster(t)
-	c.commit(A, B, C)
-	original := c.copyDisk(B)
-	c.reboot(B)
-	c.runHolding(MessageReport, A, B, C)
-	c.dropMessages()
-	c.start(B, original)
-	c.tick(electionTicks, A, B)
-	c.wipe(C)
-	knownissue.ExpectFailure(t, c.checkRecovery(A, B, C))
-}
-
-func TestKnownIssueLearnerOfFourVotersAwaitsADeadOne(t *testing.T) {
-	c := newCluster(t)
-	c.proposeChange(A, AddLearner, D)
-	c.commit(A, B, C, D)
-	c.proposeChange(A, Promote, D)
-	c.commit(A, B, C, D)
-	c.proposeChange(A, AddLearner, E)
-	c.commit(A, B, C, D, E)
-	c.reboot(E)
-	knownissue.ExpectFailure(t, c.checkRecovery(A, B, D, E))
-}

@@ -387,7 +387,8 @@ func (r *Replica) evaluateReports() {
 }
 
 // isConfirmedLearner reports whether the present leader and a majority of trusted voters show that this replica was never promoted by an entry
-// that can still commit. Only that leader could count its acknowledgments. With an odd number of voters, no election can depend on its vote.
+// that can still commit. Only that leader could count its acknowledgments. Its forgotten vote decides nothing: a log that
+// promotes it lacks that leader's commit, and so cannot win with any votes of the learner.
 func (r *Replica) isConfirmedLearner() bool {
 	memberships := r.listReportedMemberships()
 	var trusted []topology.ReplicaID
@@ -403,7 +404,7 @@ func (r *Replica) isConfirmedLearner() bool {
 		}
 	}
 	return leaderTerm > 0 && leaderTerm == term && r.ShutdownTokenHolder() == 0 && !slices.ContainsFunc(memberships, func(m Membership) bool {
-		return m.IsVoter(r.id) || len(m.Voters)%2 == 0 || !m.hasMajority(trusted)
+		return m.IsVoter(r.id) || !m.hasMajority(trusted)
 	})
 }
 

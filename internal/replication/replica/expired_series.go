@@ -47,12 +47,14 @@ func (s *seriesMemory) countExpiredSeries(g *group) (isKnown bool) {
 		return true
 	}
 	expired := &g.expiredSeries
-	count, isKnown := expired.getCount(g.term)
+	_, isKnown = expired.getCount(g.term)
 	if expired.cancel != nil || isKnown && s.now < expired.recountTick {
 		return isKnown
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
-	*expired = expiredSeries{term: g.term, count: count, isKnown: isKnown, cancel: cancel}
+	// An outdated count admits no series, however long ago the last request for one was.
+	*expired = expiredSeries{term: g.term, cancel: cancel}
+	var count int
 	var err error
 	s.runGroupJob(g, func() { count, err = g.store.CountExpiredSeries(ctx) }, func() {
 		cancel()
@@ -61,5 +63,5 @@ func (s *seriesMemory) countExpiredSeries(g *group) (isKnown bool) {
 			expired.recountTick = s.now + expiredRetryTicks
 		}
 	})
-	return isKnown
+	return false
 }

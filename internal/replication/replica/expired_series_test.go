@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"math"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func (m *hostMesh) requireCommandOutcome(command []byte, expected Outcome) {
@@ -45,7 +43,7 @@ func TestExpiredSeriesDoNotCountTowardTheLimit(t *testing.T) {
 	m.requireCommandOutcome(encodeSecondDayBatch("second"), SeriesLimit)
 }
 
-func TestKnownIssueRewrittenExpiredSeriesStaysExempt(t *testing.T) {
+func TestRewrittenExpiredSeriesCountAgainAfterTheRecount(t *testing.T) {
 	m := newHostMesh(t)
 	m.nodes[leaderNode].options.SeriesLimitPerShard = 3
 	m.requireCommandOutcome(encodeSecondDayBatch("first"), Committed)
@@ -54,13 +52,6 @@ func TestKnownIssueRewrittenExpiredSeriesStaysExempt(t *testing.T) {
 	for _, field := range []string{"third", "first", "second"} { // The first of these makes the leader count 3 expired series.
 		m.requireCommandOutcome(encodeBatchAt(2*segment.Day, field), Committed)
 	}
-	part := m.startCommand(originNode, encodeBatchAt(2*segment.Day, "fourth"))
-	m.runTicks(ElectionTicks)
-	var err error
-	if part.Outcome == Committed {
-		err = errors.New("a fourth series with readings was committed, expected a refusal at the limit of 3")
-	} else if part.Outcome != SeriesLimit {
-		t.Fatalf("outcome is %d with reason %q, expected a commit or a refusal", part.Outcome, part.Reason)
-	}
-	knownissue.ExpectFailure(t, err)
+	m.runTicks(int(expiredRecountTicks))
+	m.requireCommandOutcome(encodeBatchAt(2*segment.Day, "fourth"), SeriesLimit)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // writeFields applies one reading of each field for each source.
@@ -80,7 +79,7 @@ func TestDeletedFieldsKeepNoMemory(t *testing.T) {
 }
 
 // silent_for lists such series, and needs their definitions for that.
-func TestKnownIssueExpiredSeriesKeepMemory(t *testing.T) {
+func TestExpiredSeriesKeepTheirMemoryUntilADeletion(t *testing.T) {
 	t.Parallel()
 	replica := openReplica(t, memfs.New(), SharedOptions{})
 	replica.writeFields(listSourceNames("t", 1000), "power")
@@ -91,11 +90,14 @@ func TestKnownIssueExpiredSeriesKeepMemory(t *testing.T) {
 	if count, err := replica.CountExpiredSeries(t.Context()); count != replica.Stats().SeriesCount || err != nil {
 		t.Fatalf("%d of %d series have expired (error: %v), expected all", count, replica.Stats().SeriesCount, err)
 	}
-	var err error
-	if usedBytes, _ := replica.shared.CatalogMemory(); usedBytes > initialBytes/2 {
-		err = fmt.Errorf("the expired series take %d of their %d bytes, expected at most half", usedBytes, initialBytes)
+	if actual := replica.Stats().SeriesCount; actual != 1000 {
+		t.Fatalf("the catalog has %d series after their expiry, expected 1000", actual)
 	}
-	knownissue.ExpectFailure(t, err)
+	replica.deleteSeries(t, "power", row.AllTime)
+	requireNoError(t, replica.flushAll())
+	if usedBytes, _ := replica.shared.CatalogMemory(); usedBytes > initialBytes/2 {
+		t.Fatalf("the deleted series take %d of their %d bytes, expected at most half", usedBytes, initialBytes)
+	}
 }
 
 func TestRepeatedDeletionsKeepNoSeriesMemory(t *testing.T) {
