@@ -9,17 +9,22 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
+// Compression costs several times the CPU time of sending, so a frame is compressed in two cases. journal/transport.md has the measurements.
+//
 // Rows carry the names of their fields until the sender has learned their IDs, and are then five times as large. That is when
-// a cluster is busiest: at its start, and after clients have moved to another node. So a frame is compressed if a sample
-// shows that it is that repetitive. Ordinary rows are not, and cost only an occasional sample. journal/transport.md has the measurements.
+// a cluster is busiest: at its start, and after clients have moved to another node. Such frames shrink by repetitiveFactor.
+// Rows with one or two values shrink by minCompressionFactor, which pays only while the network is the bottleneck.
+// Ordinary rows shrink by less, and cost only an occasional sample.
 const (
 	minCompressedBytes = 16 << 10
 	// maxCompressedBytes bounds the time for which a frame holds up its sender, and the receiver's buffer.
-	maxCompressedBytes = 16 << 20
-	sampleBytes        = 12 << 10
-	// minCompressionFactor is the least gain on the sample.
+	maxCompressedBytes   = 16 << 20
+	sampleBytes          = 12 << 10
+	repetitiveFactor     = 5
 	minCompressionFactor = 2
-	maxSkippedFrames     = 15
+	// minBacklogBytes of unsent frames delay the next one by 5 ms at 100 Mbit/s.
+	minBacklogBytes  = 64 << 10
+	maxSkippedFrames = 15
 
 	// compressedFlag is set in the payload_bytes of a frame whose payload is an S2 block.
 	compressedFlag = 1 << 31
@@ -29,31 +34,64 @@ var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // compressor compresses the frames for one peer. It is safe for concurrent use.
 type compressor struct {
-	// After each sample that has gained too little, one more frame than before goes without a sample.
+	// After each sample below repetitiveFactor, one more frame than before goes without a sample.
 	failureCount, skipCount atomic.Int32
+	// factor is the gain on the last sample, rounded down.
+	factor atomic.Int32
 }
 
 // compressFrame returns the compressed frame in a buffer from compressionBuffers, or nil if that would gain too little.
-func (c *compressor) compressFrame(frame []byte) *[]byte {
+// countUnsentBytes returns the size of the earlier frames that wait for the network.
+func (c *compressor) compressFrame(frame []byte, countUnsentBytes func() int) *[]byte {
 	if len(frame) < minCompressedBytes || len(frame) > maxCompressedBytes {
 		return nil
 	}
-	if c.skipCount.Load() > 0 {
-		c.skipCount.Add(-1)
+	factor := c.estimateFactor(frame)
+	if factor < minCompressionFactor || factor < repetitiveFactor && countUnsentBytes() < minBacklogBytes {
 		return nil
 	}
 	buffer := compressionBuffers.Get().(*[]byte)
-	encodeBlock(buffer, frame[(len(frame)-sampleBytes)/2:][:sampleBytes])
-	if len(*buffer)*minCompressionFactor > sampleBytes {
-		compressionBuffers.Put(buffer)
-		failureCount := c.failureCount.Load()
-		c.skipCount.Store(failureCount)
-		c.failureCount.Store(min(failureCount+1, maxSkippedFrames))
-		return nil
-	}
-	c.failureCount.Store(0)
 	encodeBlock(buffer, frame)
 	return buffer
+}
+
+// estimateFactor returns the gain on a sample of frame, or of a recent one.
+func (c *compressor) estimateFactor(frame []byte) int32 {
+	if c.skipCount.Load() > 0 {
+		c.skipCount.Add(-1)
+		return c.factor.Load()
+	}
+	buffer := compressionBuffers.Get().(*[]byte)
+	defer compressionBuffers.Put(buffer)
+	encodeBlock(buffer, frame[(len(frame)-sampleBytes)/2:][:sampleBytes])
+	factor := int32(sampleBytes / len(*buffer))
+	c.factor.Store(factor)
+	if factor >= repetitiveFactor {
+		c.failureCount.Store(0)
+		return factor
+	}
+	failureCount := c.failureCount.Load()
+	c.skipCount.Store(failureCount)
+	c.failureCount.Store(min(failureCount+1, maxSkippedFrames))
+	return factor
+}
+
+// countUnsentBytes returns the bytes in the queue of the sending connection, and those that its socket has not transmitted.
+func (remote *peer) countUnsentBytes() int {
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	sender := remote.sender
+	if sender == nil {
+		return 0
+	}
+	count := len(sender.queue) + sender.flushingBytes
+	if sender.socket != nil {
+		_ = unwrapSocket(sender.socket).Control(func(descriptor int) error { // A closed socket has no backlog.
+			count += countUntransmittedBytes(descriptor)
+			return nil
+		})
+	}
+	return count
 }
 
 func encodeBlock(buffer *[]byte, data []byte) {

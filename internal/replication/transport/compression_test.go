@@ -9,22 +9,25 @@ import (
 	"testing"
 )
 
+func reportBacklog() int   { return minBacklogBytes }
+func reportNoBacklog() int { return minBacklogBytes - 1 }
+
 func TestOnlyRepetitiveFramesAreCompressed(t *testing.T) {
 	noise := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // It never fails.
 	repetitive := bytes.Repeat(noise[:1000], 1000)
 	var c compressor
-	if c.compressFrame(noise) != nil || c.compressFrame(repetitive[:minCompressedBytes-1]) != nil {
+	if c.compressFrame(noise, reportBacklog) != nil || c.compressFrame(repetitive[:minCompressedBytes-1], reportBacklog) != nil {
 		t.Error("a random or small frame is compressed")
 	}
-	compressed := *c.compressFrame(repetitive)
+	compressed := *c.compressFrame(repetitive, reportNoBacklog)
 	for range 1000 {
-		c.compressFrame(noise)
+		c.compressFrame(noise, reportBacklog)
 	}
 	for range maxSkippedFrames {
-		c.compressFrame(repetitive)
+		c.compressFrame(repetitive, reportNoBacklog)
 	}
-	if c.compressFrame(repetitive) == nil {
+	if c.compressFrame(repetitive, reportNoBacklog) == nil {
 		t.Errorf("compression has not resumed after %d repetitive frames", maxSkippedFrames)
 	}
 	if len(compressed) > len(repetitive)/10 {
@@ -61,4 +64,21 @@ func TestFramesAreCompressedBeforeTheyAreQueued(t *testing.T) {
 	}
 	second.Send(1, buildFrame(0, 1<<20))
 	requireAllDelivered(t, first, 1)
+}
+
+func TestModeratelyRepetitiveFramesAreCompressedOnlyBehindABacklog(t *testing.T) {
+	frame := make([]byte, 1<<20)
+	random := rand.NewChaCha8([32]byte{})
+	for record := range slices.Chunk(frame, 64) {
+		_, _ = random.Read(record[:16]) // It never fails.
+	}
+	var c compressor
+	for index := range 4 * maxSkippedFrames {
+		if c.compressFrame(frame, reportNoBacklog) != nil {
+			t.Fatalf("round %d: a frame with a factor of %d is compressed without a backlog", index, c.factor.Load())
+		}
+		if c.compressFrame(frame, reportBacklog) == nil {
+			t.Fatalf("round %d: a frame with a factor of %d is not compressed behind a backlog", index, c.factor.Load())
+		}
+	}
 }

@@ -67,7 +67,7 @@ func (remote *peer) setAddress(address string) {
 }
 
 func (remote *peer) sendFrame(frame []byte) bool {
-	compressed := remote.compressor.compressFrame(frame)
+	compressed := remote.compressor.compressFrame(frame, remote.countUnsentBytes)
 	if compressed == nil {
 		return remote.sendPayload(frame, 0)
 	}

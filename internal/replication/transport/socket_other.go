@@ -7,3 +7,6 @@ import "time"
 // setUserTimeout does nothing, because TCP_USER_TIMEOUT is specific to Linux.
 // Recovery from a partition then waits for the kernel's next retransmission.
 func setUserTimeout(int, time.Duration) error { return nil }
+
+// countUntransmittedBytes returns zero, so a backlog shows only once the socket's buffer is full.
+func countUntransmittedBytes(int) int { return 0 }
