@@ -31,7 +31,7 @@ type benchCommand struct {
 	BurstPeriod         time.Duration `group:"Load" default:"1m" help:"Each period ends with a burst."`
 	BurstLength         time.Duration `group:"Load" default:"10s" help:"Length of a burst."`
 	BackfillConcurrency int           `group:"Load" default:"8" help:"Backlog and history batches in flight."`
-	Protocol            string        `group:"Load" default:"line" enum:"line,binary" help:"Write line protocol, or the Go client's binary protocol: ${enum}."`
+	Protocol            string        `group:"Load" default:"line" enum:"line,binary,remote" help:"Write line protocol, the Go client's binary protocol, or Prometheus remote write: ${enum}."`
 	BatchIDs            *bool         `group:"Load" name:"batch-ids" negatable:"" help:"Send batch IDs (default: by profile)."`
 	Gzip                *bool         `group:"Load" negatable:"" help:"Compress requests (default: by profile)."`
 	Timeout             time.Duration `group:"Load" default:"5s" help:"Timeout of one write attempt."`
@@ -58,6 +58,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	config.UsesRemoteWrite = c.Protocol == "remote"
 	if c.Protocol == "binary" {
 		protocol, err := bench.NewBinaryProtocol(config.Target)
 		if err != nil {

@@ -19,8 +19,10 @@ type Config struct {
 	Fleet  *generator.Fleet
 	Target Target
 
-	Protocol      Protocol // Default: line protocol, compressed if Fleet.Gzip is set.
-	DisableWrites bool     // Run only the dashboards.
+	Protocol Protocol // Default: line protocol, compressed if Fleet.Gzip is set.
+	// UsesRemoteWrite replaces Protocol with Prometheus remote write, and limits Fleet to its types.
+	UsesRemoteWrite bool
+	DisableWrites   bool // Run only the dashboards.
 
 	// Preload is how far Fleet's start lies in the past. The live batches from then on are sent
 	// as fast as allowed until they reach the present, and the load begins after that.

@@ -45,8 +45,7 @@ type lineProtocol struct {
 
 type lineRequest struct {
 	lineProtocol
-	body    []byte
-	batchID string
+	encodedBatch
 }
 
 type compressor struct {
@@ -80,23 +79,38 @@ func (r *lineRequest) Encode(batch *generator.Batch, batchID string) int {
 }
 
 func (r *lineRequest) Send(ctx context.Context, urlIndex int) error {
-	address := strings.TrimRight(r.client.URLs[urlIndex], "/") + "/write"
-	if r.client.Bucket != "" {
-		address += "?db=" + url.QueryEscape(r.client.Bucket)
+	encoding := ""
+	if r.gzip {
+		encoding = "gzip"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(r.body))
+	return r.client.postBatch(ctx, urlIndex, "/write", "text/plain; charset=utf-8", encoding, &r.encodedBatch)
+}
+
+// encodedBatch is the content of a write request.
+type encodedBatch struct {
+	body    []byte
+	batchID string
+}
+
+// postBatch makes one attempt, as Request.Send does. encoding may be empty.
+func (c *httpClient) postBatch(ctx context.Context, urlIndex int, path, contentType, encoding string, batch *encodedBatch) error {
+	address := strings.TrimRight(c.URLs[urlIndex], "/") + path
+	if c.Bucket != "" {
+		address += "?db=" + url.QueryEscape(c.Bucket)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(batch.body))
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Content-Type", "text/plain; charset=utf-8")
-	if r.gzip {
-		request.Header.Set("Content-Encoding", "gzip")
+	request.Header.Set("Content-Type", contentType)
+	if encoding != "" {
+		request.Header.Set("Content-Encoding", encoding)
 	}
-	if r.batchID != "" {
-		request.Header.Set("Idempotency-Key", r.batchID)
+	if batch.batchID != "" {
+		request.Header.Set("Idempotency-Key", batch.batchID)
 		request.GetBody = nil // Otherwise net/http resends by itself and hides an attempt's unknown outcome.
 	}
-	err = r.client.do(request, discardBody)
+	err = c.do(request, discardBody)
 	if isCertainlyRejected(err) {
 		return fmt.Errorf("%w: %w", ErrRejected, err)
 	}

@@ -19,6 +19,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	client := newHTTPClient(config.Target)
 	defer client.close()
+	if config.UsesRemoteWrite {
+		if err := config.Fleet.UsePrometheusTypes(); err != nil {
+			return nil, err
+		}
+		config.Protocol = remoteProtocol{client}
+	}
 	if config.Protocol == nil {
 		config.Protocol = lineProtocol{client: client, gzip: config.Fleet.Gzip}
 	}

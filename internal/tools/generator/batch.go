@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"math"
 	"strconv"
 	"time"
 )
@@ -59,6 +60,9 @@ func (b *Batch) appendSample(turbine *Turbine, group *sampleGroup, sample uint64
 	if m.jitterUnit > 0 {
 		timestamp += int64(hashIndex(^turbine.key, sample)%uint64(maximumJitter/m.jitterUnit)) * int64(m.jitterUnit)
 	}
+	if m.hasPrometheusTypes {
+		timestamp += (int64(time.Millisecond) - timestamp%int64(time.Millisecond)) % int64(time.Millisecond)
+	}
 	fields, rowStart := b.fields, len(b.fields)
 	for index := range group.sensors {
 		sensor := &group.sensors[index]
@@ -72,7 +76,11 @@ func (b *Batch) appendSample(turbine *Turbine, group *sampleGroup, sample uint64
 				adjustment = float64(int64(hash)>>60 | 1) // Odd, from -7 to 7.
 			}
 		}
-		fields = append(fields, Field{sensor, sensor.computeValue(seriesKey, sample, milliseconds, &drivers, adjustment)})
+		value := sensor.computeValue(seriesKey, sample, milliseconds, &drivers, adjustment)
+		if m.hasPrometheusTypes {
+			value = Value{Bits: math.Float64bits(value.Float64()), Kind: KindFloat}
+		}
+		fields = append(fields, Field{sensor, value})
 		b.ReadingCount++
 		if m.quality != nil {
 			fields = append(fields, Field{m.quality, m.quality.computeValue(seriesKey+4, sample, milliseconds, &drivers, 0)})

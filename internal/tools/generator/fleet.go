@@ -175,3 +175,17 @@ func (f *Fleet) CountSeries() int {
 
 // ComputeRate returns the turbine's readings per second, without retransmissions.
 func (t *Turbine) ComputeRate() float64 { return t.model.computeRate() }
+
+// UsePrometheusTypes limits the readings to what remote write can express: float values, and timestamps in whole milliseconds.
+// It must precede the first batch.
+func (f *Fleet) UsePrometheusTypes() error {
+	for _, farm := range f.Farms {
+		for _, turbine := range farm.Turbines {
+			if turbine.model.quality != nil {
+				return fmt.Errorf("the profile %s has strings, which remote write cannot express", f.Config.Profile)
+			}
+			turbine.model.hasPrometheusTypes = true
+		}
+	}
+	return nil
+}

@@ -15,13 +15,14 @@ type sampleGroup struct {
 
 // model describes what the turbines of one type measure and how they report it.
 type model struct {
-	name            string // The tag "model"; empty for none.
-	sensors         []Sensor
-	groups          []sampleGroup // They partition sensors.
-	missingRate     uint64        // Probability, in 1/65536, that a reading is absent.
-	jitterUnit      time.Duration // Resolution of the clock's jitter; 0 for an exact clock.
-	oneFieldPerLine bool
-	quality         *Sensor // Not nil: each sensor is a source of its own, with this second field.
+	name               string // The tag "model"; empty for none.
+	sensors            []Sensor
+	groups             []sampleGroup // They partition sensors.
+	missingRate        uint64        // Probability, in 1/65536, that a reading is absent.
+	jitterUnit         time.Duration // Resolution of the clock's jitter; 0 for an exact clock.
+	oneFieldPerLine    bool
+	hasPrometheusTypes bool
+	quality            *Sensor // Not nil: each sensor is a source of its own, with this second field.
 }
 
 // newModel copies the sensors of groups into a model. It omits empty groups.
