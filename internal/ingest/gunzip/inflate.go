@@ -42,7 +42,7 @@ func (d *decoder) inflate(output, input []byte) bool {
 		case 0:
 			ok = d.copyStoredBlock()
 		case 1:
-			ok = d.buildFixedTables() && d.decodeSymbols()
+			ok = d.decodeFixedBlock()
 		case 2:
 			ok = d.readTables() && d.decodeSymbols()
 		}
@@ -88,14 +88,21 @@ func (d *decoder) copyStoredBlock() bool {
 	return true
 }
 
-func (d *decoder) buildFixedTables() bool {
+func (d *decoder) decodeFixedBlock() bool {
+	// Encoders end a stream with an empty block, whose tables would cost a fourteenth of a small request.
+	const blockEndBits = 7 // All are zero.
+	d.refill()
+	if d.bits%(1<<blockEndBits) == 0 {
+		d.readBits(blockEndBits)
+		return true
+	}
 	start := 0
 	for _, run := range [...]struct{ end, length int }{{144, 8}, {256, 9}, {280, 7}, {symbolCount, 8}, {len(d.lengths), 5}} {
 		for ; start < run.end; start++ {
 			d.lengths[start] = uint8(run.length)
 		}
 	}
-	return d.buildTables(symbolCount, distanceCount)
+	return d.buildTables(symbolCount, distanceCount) && d.decodeSymbols()
 }
 
 func (d *decoder) buildTables(usedSymbols, usedDistances int) bool {

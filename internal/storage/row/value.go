@@ -8,6 +8,7 @@ package row
 import (
 	"bytes"
 	"math"
+	"math/bits"
 	"strconv"
 )
 
@@ -150,12 +151,12 @@ const MaxShortMantissa = 1e9 - 1
 // CompactFloat is FloatValue without the Value. It prefers a decimal of up to 9
 // digits, then a float32, then a decimal of up to 14 or 15 digits, then a float64.
 func CompactFloat(number float64) (Kind, uint64) {
-	bits := math.Float64bits(number)
-	if bits == 0 {
+	floatBits := math.Float64bits(number)
+	if floatBits == 0 {
 		return 0, 0
 	}
 	// 1233/4096 approximates log10(2); the scale keeps the mantissa below 2^50.
-	exponent := int(bits>>52&0x7ff) - 1022
+	exponent := int(floatBits>>52&0x7ff) - 1022
 	scale := min((50-exponent)*1233>>12, int(MaxScale))
 	var mantissa int64
 	if scale >= 0 {
@@ -175,28 +176,28 @@ func CompactFloat(number float64) (Kind, uint64) {
 	if mantissa != 0 {
 		return Kind(scale), uint64(mantissa)
 	}
-	return KindFloat64, bits
+	return KindFloat64, floatBits
 }
 
 // trimZeros removes up to 15 trailing zeros from mantissa while scale stays non-negative.
 func trimZeros(mantissa int64, scale int) (int64, int) {
-	if scale >= 8 && mantissa%1e8 == 0 {
-		mantissa /= 1e8
-		scale -= 8
+	sign := mantissa >> 63
+	magnitude := uint64((mantissa ^ sign) - sign)
+	magnitude, scale = removeZeros(magnitude, scale, 8, 0xc767074b22e90e21, math.MaxUint64/100_000_000)
+	magnitude, scale = removeZeros(magnitude, scale, 4, 0xd288ce703afb7e91, math.MaxUint64/10_000)
+	magnitude, scale = removeZeros(magnitude, scale, 2, 0x8f5c28f5c28f5c29, math.MaxUint64/100)
+	magnitude, scale = removeZeros(magnitude, scale, 1, 0xcccccccccccccccd, math.MaxUint64/10)
+	return (int64(magnitude) ^ sign) - sign, scale
+}
+
+// removeZeros divides magnitude by 10^count if that is exact and count is within scale. inverse is that of 5^count modulo 2^64,
+// so the rotated product exceeds maxQuotient unless it is the exact quotient. It compiles to no branch, since digits are unpredictable.
+func removeZeros(magnitude uint64, scale, count int, inverse, maxQuotient uint64) (uint64, int) {
+	quotient, reducedScale := bits.RotateLeft64(magnitude*inverse, -count), scale-count
+	if quotient|uint64(reducedScale>>63) <= maxQuotient {
+		magnitude, scale = quotient, reducedScale
 	}
-	if scale >= 4 && mantissa%1e4 == 0 {
-		mantissa /= 1e4
-		scale -= 4
-	}
-	if scale >= 2 && mantissa%100 == 0 {
-		mantissa /= 100
-		scale -= 2
-	}
-	if scale >= 1 && mantissa%10 == 0 {
-		mantissa /= 10
-		scale--
-	}
-	return mantissa, scale
+	return magnitude, scale
 }
 
 // TimeRange is the closed interval [Min, Max] of nanosecond timestamps. It is empty if Min > Max.
