@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"runtime"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -19,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/sys/runqueue"
 )
 
 // shutdownTimeout bounds each of the two phases of a shutdown: finishing requests, and handing over leadership.
@@ -95,6 +97,9 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	server.Activate()
+	if !runqueue.IsSupported() {
+		config.Logger.Warn("this build cannot limit thread wake-ups, and takes up to a quarter more CPU time; build with the Go release in go.mod, without -tags purego", "go_version", runtime.Version())
+	}
 	config.Logger.Info("serving", "http_address", c.HTTPAddress, "peer_address", c.PeerAddress, "tls", c.TLSDir != "", "cluster", n.Agent.Map().ClusterID)
 
 	// The node keeps running while requests finish, so it outlives ctx.

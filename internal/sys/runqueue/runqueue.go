@@ -19,6 +19,9 @@ var (
 	shareDue atomic.Int64
 )
 
+// IsSupported reports whether this build knows the layout of its runtime. Otherwise KeepLocal only calls its action.
+func IsSupported() bool { return spinningThreadCount != nil }
+
 // BeginBatch records that the calling thread is about to run the goroutines of new events.
 func BeginBatch() { shareDue.Store(int64(time.Since(origin) + maxLocalDelay)) }
 

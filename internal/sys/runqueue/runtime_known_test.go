@@ -9,15 +9,22 @@ import (
 	"go/parser"
 	"go/token"
 	"go/types"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"unsafe"
 )
 
 // loadSchedulerType type-checks the source of the runtime that this test is built with.
 func loadSchedulerType(t *testing.T) *types.Struct {
+	root, err := exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output() // A build with -trimpath does not know it.
+	if err != nil {
+		t.Fatal(err)
+	}
+	build.Default.GOROOT = strings.TrimSpace(string(root))
 	description, err := build.Import("runtime", "", 0)
 	if err != nil {
 		t.Fatal(err)
