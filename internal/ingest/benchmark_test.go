@@ -83,7 +83,13 @@ func newResolvingWriter() (*Writer, *resolvingEngine) {
 // generateBodies returns the first requests of a profile, up to readingLimit readings.
 func generateBodies(t testing.TB, profile string, readingLimit int) (bodies [][]byte, readingCounts []int) {
 	t.Helper()
-	fleet, err := generator.New(generator.Config{Profile: profile, Seed: 1, Start: time.Now()})
+	return generateFleetBodies(t, generator.Config{Profile: profile}, readingLimit)
+}
+
+func generateFleetBodies(t testing.TB, config generator.Config, readingLimit int) (bodies [][]byte, readingCounts []int) {
+	t.Helper()
+	config.Seed, config.Start = 1, time.Now()
+	fleet, err := generator.New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -241,9 +247,11 @@ func BenchmarkWriteBinary(b *testing.B) {
 }
 
 func encodeBinaryParts(writer *Writer, parts []replica.Part) []byte {
-	request := binarywrite.Request{ClusterHash: writer.Cluster().Hash(), MaxTimestamp: math.MaxInt64}
+	request := binarywrite.Request{ClusterHash: writer.Cluster().Hash(), MaxTimestamp: math.MaxInt64, HasNameChecksums: true}
 	for _, part := range parts {
-		request.Parts = append(request.Parts, binarywrite.Part{Destination: sharding.Destination{Shard: part.Shard}, Rows: part.Command[row.BatchHeaderBytes:]})
+		request.Parts = append(request.Parts, binarywrite.Part{
+			Destination: sharding.Destination{Shard: part.Shard}, Rows: part.Command[row.BatchHeaderBytes:], NameChecksum: part.NameChecksum,
+		})
 	}
 	slices.SortFunc(request.Parts, func(first, second binarywrite.Part) int { return cmp.Compare(first.Shard, second.Shard) })
 	return binarywrite.AppendRequest(nil, &request)
