@@ -87,45 +87,64 @@ func (e *Encoder) AppendPresence(dst []byte, present Bitmap, presentCount, rowCo
 	return dst[:start+1+bitmapBytes]
 }
 
-// DecodePresence appends the positions of the presence set at the start of src
-// to dst, and returns the set's length in bytes. After an error it returns dst unchanged.
-func (d *Decoder) DecodePresence(dst []uint16, src []byte, rowCount int) (positions []uint16, consumed int, err error) {
-	if rowCount < 0 || rowCount > maxPresenceRows {
-		return dst, 0, fmt.Errorf("%w: rowCount %d is outside [0, %d]", ErrMalformed, rowCount, maxPresenceRows)
+// Presence is a decoded presence set in the form in which it is stored.
+type Presence struct {
+	Listed []uint16 // Ascending.
+	// ListsPresent means that Listed holds the rows of the set. Otherwise it holds the other rows, so the zero value is the full set.
+	ListsPresent bool
+}
+
+// CountRows returns the number of rows in the set, out of rowCount.
+func (p Presence) CountRows(rowCount int) int {
+	if p.ListsPresent {
+		return len(p.Listed)
 	}
-	if len(src) > 0 && src[0] == presenceListsAbsent {
-		return append(dst, ascendingPositions[:rowCount]...), 1, nil
+	return rowCount - len(p.Listed)
+}
+
+// AppendPositions appends the rows of the set, out of rowCount, to dst.
+func (d *Decoder) AppendPositions(dst []uint16, set Presence, rowCount int) []uint16 {
+	if set.ListsPresent {
+		return append(dst, set.Listed...)
+	}
+	d.arena.reset()
+	absent := MakeBitmap(d.arena.words.allocate((rowCount+63)/64), set.Listed, rowCount)
+	return absent.invert(absent, rowCount).AppendPositions(dst, rowCount-len(set.Listed))
+}
+
+// DecodePresence decodes the presence set at the start of src, and returns its length in bytes. It appends the listed rows to *buffer.
+func (d *Decoder) DecodePresence(buffer *[]uint16, src []byte, rowCount int) (set Presence, consumed int, err error) {
+	if rowCount < 0 || rowCount > maxPresenceRows {
+		return set, 0, fmt.Errorf("%w: rowCount %d is outside [0, %d]", ErrMalformed, rowCount, maxPresenceRows)
 	}
 	d.arena.reset()
 	d.loadInput(src[:min(len(src), 1+(rowCount+7)/8)]) // No set is longer than its bitmap.
 	header := d.readCount(rowCount<<presenceModeBits | presenceBitmap)
-	switch mode := header & (1<<presenceModeBits - 1); mode {
+	var extended []uint16
+	mode := header & (1<<presenceModeBits - 1)
+	switch mode {
 	case presenceListsAbsent, presenceListsPresent:
-		positions = d.readPresenceList(dst, header>>presenceModeBits, mode, rowCount)
+		extended = d.readPresenceList(*buffer, header>>presenceModeBits, rowCount)
 	case presenceBitmap:
-		positions = d.readPresenceBitmap(dst, rowCount)
+		extended = d.readPresenceBitmap(*buffer, rowCount)
 	default:
 		d.recordError("unknown presence mode %d", mode)
 	}
 	if d.err != nil {
-		return dst, 0, d.err
+		return set, 0, d.err
 	}
-	return positions, d.offset, nil
+	set, *buffer = Presence{Listed: extended[len(*buffer):], ListsPresent: mode != presenceListsAbsent}, extended
+	return set, d.offset, nil
 }
 
-func (d *Decoder) readPresenceList(dst []uint16, count, mode, rowCount int) []uint16 {
+func (d *Decoder) readPresenceList(dst []uint16, count, rowCount int) []uint16 {
 	gaps := d.arena.words.allocate(count)
 	d.readIntegers(gaps, 1)
 	positions, listed := extendSlice(dst, count+positionPadding)
 	if total, union := kernels.accumulateGaps(listed, gaps); union >= maxPresenceRows || total > uint64(rowCount) {
 		d.recordError("%d gaps exceed rowCount %d", count, rowCount)
-		return dst
 	}
-	if mode == presenceListsPresent {
-		return positions[:len(dst)+count]
-	}
-	absent := MakeBitmap(d.arena.words.allocate((rowCount+63)/64), listed[:count], rowCount)
-	return absent.invert(absent, rowCount).AppendPositions(positions[:len(dst)], rowCount-count)
+	return positions[:len(dst)+count]
 }
 
 func (d *Decoder) readPresenceBitmap(dst []uint16, rowCount int) []uint16 {
@@ -144,10 +163,3 @@ func (d *Decoder) readPresenceBitmap(dst []uint16, rowCount int) []uint16 {
 	present[len(present)-1] &= math.MaxUint64 >> (-rowCount & 63)
 	return present.AppendPositions(dst, rowCount)
 }
-
-var ascendingPositions = func() (positions [maxPresenceRows]uint16) {
-	for index := range positions {
-		positions[index] = uint16(index)
-	}
-	return positions
-}()

@@ -26,8 +26,9 @@ func checkPresenceRoundTrips(t *testing.T) {
 		}
 		encoder.Effort = Effort(seed % 2)
 		encoded := encoder.AppendPresence(nil, MakeBitmap(nil, expected, rowCount), len(expected), rowCount)
-		actual, consumed, err := decoder.DecodePresence(nil, append(encoded, "next block"...), rowCount)
-		if err != nil || consumed != len(encoded) || !slices.Equal(actual, expected) {
+		set, consumed, err := decoder.DecodePresence(new([]uint16), append(encoded, "next block"...), rowCount)
+		actual := decoder.AppendPositions(nil, set, rowCount)
+		if err != nil || set.CountRows(rowCount) != len(expected) || consumed != len(encoded) || !slices.Equal(actual, expected) {
 			t.Fatalf("seed %d: DecodePresence = %v, %d, %v; expected %v, %d", seed, actual, consumed, err, expected, len(encoded))
 		}
 		if len(expected) == rowCount && len(encoded) != 1 {
@@ -37,11 +38,19 @@ func checkPresenceRoundTrips(t *testing.T) {
 }
 
 func FuzzDecodePresence(f *testing.F) {
-	for _, positions := range [][]uint16{{1, 2, 3, 5}, {0, 30, 60, 90}, ascendingPositions[2:99]} {
+	var mostPositions []uint16
+	for position := range uint16(97) {
+		mostPositions = append(mostPositions, 2+position)
+	}
+	for _, positions := range [][]uint16{{1, 2, 3, 5}, {0, 30, 60, 90}, mostPositions} {
 		f.Add(new(Encoder).AppendPresence(nil, MakeBitmap(nil, positions, 100), len(positions), 100), uint16(100))
 	}
 	f.Fuzz(func(t *testing.T, src []byte, rowCount uint16) {
-		positions, consumed, _ := new(Decoder).DecodePresence(nil, src, int(rowCount))
+		set, consumed, _ := new(Decoder).DecodePresence(new([]uint16), src, int(rowCount))
+		positions := new(Decoder).AppendPositions(nil, set, int(rowCount))
+		if len(positions) != set.CountRows(int(rowCount)) {
+			t.Fatalf("the set %v has the positions %v of %d rows", set, positions, rowCount)
+		}
 		if consumed > len(src) {
 			t.Fatalf("consumed %d of %d bytes", consumed, len(src))
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -27,7 +26,9 @@ type Block struct {
 	Timestamps []int64  // Strictly ascending.
 	Columns    []Column // Strictly ascending by Field. Those past the length keep their buffers for reuse.
 
-	positions []uint16 // Holds each Column.sharedSparse.
+	// Only Reader.OpenBlock sets these.
+	lists     [][]uint16 // The result of ListRows, if there are several lists.
+	positions []uint16   // Holds lists, and the rows that each Column.presence lists.
 }
 
 // Column holds one field's values in a block.
@@ -38,9 +39,10 @@ type Column struct {
 	// belong to the first Values.Len() timestamps.
 	Sparse []uint16
 
-	// Only Reader.OpenBlock sets these. Encoded stands for Values, which are then empty, and sharedSparse for Sparse.
-	Encoded      EncodedValues
-	sharedSparse []uint16
+	// Only Reader.OpenBlock sets these. Encoded stands for Values, which are then empty, and list and presence for Sparse.
+	Encoded  EncodedValues
+	list     int
+	presence codec.Presence
 }
 
 // EncodedValues are the numbers of a column that are not decoded yet.
@@ -57,17 +59,13 @@ func (c *Column) Positions() []uint16 {
 	if len(c.Sparse) > 0 {
 		return c.Sparse
 	}
-	if len(c.sharedSparse) > 0 {
-		return c.sharedSparse
-	}
 	return AllPositions[:c.Len()]
 }
 
-// Prefetch starts to load the first encoded values and positions of a column of Reader.OpenBlock into the processor's cache.
+// Prefetch starts to load the first encoded values of a column of Reader.OpenBlock into the processor's cache.
 func (c *Column) Prefetch() {
 	const maxBytes = 512
 	prefetch.Slice(c.Encoded.data[:min(len(c.Encoded.data), maxBytes)])
-	prefetch.Bytes(unsafe.Pointer(unsafe.SliceData(c.sharedSparse)), min(2*len(c.sharedSparse), maxBytes))
 }
 
 // MakeSparse fills Sparse, so that the caller can extend or modify it.
@@ -132,7 +130,7 @@ func (b *Block) Reset() {
 			values.Text = nil
 		}
 	}
-	b.Timestamps, b.Columns = b.Timestamps[:0], b.Columns[:0]
+	b.Timestamps, b.Columns, b.lists = b.Timestamps[:0], b.Columns[:0], b.lists[:0]
 }
 
 // AddColumn appends an empty column. The result is valid until the next call.
@@ -143,8 +141,27 @@ func (b *Block) AddColumn(field row.FieldIndex) *Column {
 	column.Sparse = column.Sparse[:0]
 	column.Values.Reset()
 	column.Encoded = EncodedValues{}
-	column.sharedSparse = nil
+	column.list, column.presence = 0, codec.Presence{}
 	return column
+}
+
+// CountLists returns the number of timestamp lists. Only a result of Reader.OpenBlock can have several.
+func (b *Block) CountLists() int { return max(1, len(b.lists)) }
+
+// ListRows returns the index into Timestamps of each timestamp of a list. The result must not be modified.
+func (b *Block) ListRows(list int) []uint16 {
+	if len(b.lists) == 0 {
+		return AllPositions[:len(b.Timestamps)]
+	}
+	return b.lists[list]
+}
+
+// LocateValues returns the list of one of the block's columns, and the elements of that list that have a value.
+func (b *Block) LocateValues(column *Column) (list int, presence codec.Presence) {
+	if len(b.lists) > 0 || len(column.presence.Listed) > 0 || column.Len() == len(b.Timestamps) {
+		return column.list, column.presence
+	}
+	return 0, codec.Presence{Listed: column.Positions(), ListsPresent: true}
 }
 
 // FindColumn returns the column of field, or nil.

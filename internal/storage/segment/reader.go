@@ -24,11 +24,12 @@ type Decoder struct {
 	// Objects applies to all Readers that use the Decoder.
 	Objects ObjectAccess
 
-	presence  decodedPresence
-	values    codec.Decoder
-	columnSet ColumnSet
-	lists     [maxTimestampLists]listCursor
-	series    []byte
+	presence   decodedPresence
+	listed     []uint16 // Of presence.
+	values     codec.Decoder
+	columnSet  ColumnSet
+	timestamps []int64
+	series     []byte
 }
 
 // Access is the pattern in which a Reader is used.
@@ -157,13 +158,14 @@ func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, ro
 	if entry.sparse {
 		last := &r.decoder.presence
 		if !last.isPrefixOf(encoded, rowCount) {
-			positions, consumed, err := r.decodePresence(last.positions[:0], encoded, rowCount)
-			*last = decodedPresence{encoded: append(last.encoded[:0], encoded[:consumed]...), rowCount: rowCount, positions: positions}
+			r.decoder.listed = r.decoder.listed[:0]
+			set, consumed, err := r.decodePresence(&r.decoder.listed, encoded, rowCount)
+			*last = decodedPresence{encoded: append(last.encoded[:0], encoded[:consumed]...), rowCount: rowCount, set: set}
 			if err != nil {
 				return err
 			}
 		}
-		dst.Sparse = append(dst.Sparse, last.positions...)
+		dst.Sparse = r.decoder.values.AppendPositions(dst.Sparse, last.set, rowCount)
 		values = last.skip(encoded)
 	}
 	return r.DecodeValues(&dst.Values, values)
@@ -176,9 +178,9 @@ func (r *Reader) DecodeValues(dst *codec.Column, values EncodedValues) error {
 
 // decodedPresence is the presence set that was decoded last. Fields that are sampled together have the same.
 type decodedPresence struct {
-	encoded   []byte
-	rowCount  int
-	positions []uint16
+	encoded  []byte
+	rowCount int
+	set      codec.Presence
 }
 
 func (p *decodedPresence) isPrefixOf(column []byte, rowCount int) bool {
@@ -187,16 +189,16 @@ func (p *decodedPresence) isPrefixOf(column []byte, rowCount int) bool {
 
 // skip returns the values of a column that starts with the set.
 func (p *decodedPresence) skip(column []byte) EncodedValues {
-	return EncodedValues{data: column[len(p.encoded):], Count: len(p.positions)}
+	return EncodedValues{data: column[len(p.encoded):], Count: p.set.CountRows(p.rowCount)}
 }
 
-// decodePresence appends the non-empty presence set at the start of column to dst, and returns the length of its encoding.
-func (r *Reader) decodePresence(dst []uint16, column []byte, rowCount int) (_ []uint16, consumed int, err error) {
-	positions, consumed, err := r.decoder.values.DecodePresence(dst, column, rowCount)
-	if err == nil && len(positions) == len(dst) {
-		return dst, 0, r.file.ReportCorruption(errors.New("column has no values"))
+// decodePresence is codec.Decoder.DecodePresence for the non-empty set at the start of column.
+func (r *Reader) decodePresence(buffer *[]uint16, column []byte, rowCount int) (set codec.Presence, consumed int, err error) {
+	set, consumed, err = r.decoder.values.DecodePresence(buffer, column, rowCount)
+	if err == nil && set.CountRows(rowCount) == 0 {
+		return set, 0, r.file.ReportCorruption(errors.New("column has no values"))
 	}
-	return positions, consumed, r.checkDecoding(err)
+	return set, consumed, r.checkDecoding(err)
 }
 
 // ReadSeries decodes one field of the block at extent into column, and stores the timestamps of its list in dst's
@@ -254,12 +256,18 @@ func (r *Reader) ReadBlock(dst *Block, extent Extent) error {
 	}
 	for i := range dst.Columns {
 		column := &dst.Columns[i]
-		column.Sparse = append(column.Sparse, column.sharedSparse...)
-		column.sharedSparse = nil
+		if rows := dst.ListRows(column.list); column.Len() < len(dst.Timestamps) {
+			column.Sparse = r.decoder.values.AppendPositions(column.Sparse, column.presence, len(rows))
+			for j, position := range column.Sparse {
+				column.Sparse[j] = rows[position]
+			}
+		}
+		column.list, column.presence = 0, codec.Presence{}
 		if err := r.DecodeColumn(column); err != nil {
 			return err
 		}
 	}
+	dst.lists = dst.lists[:0]
 	return nil
 }
 
@@ -273,7 +281,7 @@ func (r *Reader) DecodeColumn(column *Column) error {
 	return r.DecodeValues(&column.Values, encoded)
 }
 
-// OpenBlock is ReadBlock for a block that is not modified, and whose positions only Column.Positions reads. It leaves the
+// OpenBlock is ReadBlock for a block that is not modified, and whose positions only Block.LocateValues reads. It leaves the
 // numbers in Column.Encoded, which is valid until the reader reads another block.
 func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	dst.Reset()
@@ -288,8 +296,7 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	if err = r.ReadColumnSet(block, extent, math.MaxUint32); err != nil {
 		return err
 	}
-	lists, err := r.openLists(dst, block)
-	if err != nil {
+	if err := r.openLists(dst, block); err != nil {
 		return err
 	}
 	valueCount := 0
@@ -298,12 +305,7 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 		location := block.locateColumn(index)
 		column := dst.AddColumn(entry.field)
 		column.Encoded = EncodedValues{data: encoded[location.Offset-extent.Offset:][:location.Length], Count: block.RowCount(int(entry.list))}
-		if lists != nil {
-			column.sharedSparse = lists[entry.list].rows
-			if index > 0 && entry.list != block.entries[index-1].list {
-				last = decodedPresence{}
-			}
-		}
+		column.list = int(entry.list)
 		if entry.sparse {
 			if err := r.openPresence(dst, column, &last); err != nil {
 				return err
@@ -323,25 +325,17 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	return nil
 }
 
-// openPresence moves the presence set out of the encoded bytes of a column of block, which has the positions of its whole
-// list so far. last is the set of a previous column of that list.
+// openPresence moves the presence set out of the encoded bytes of a column of block. last is that of a previous one.
 func (r *Reader) openPresence(block *Block, column *Column, last *decodedPresence) error {
 	encoded := column.Encoded.data
 	if rowCount := column.Encoded.Count; !last.isPrefixOf(encoded, rowCount) {
-		positions, consumed, err := r.decodePresence(block.positions, encoded, rowCount)
+		set, consumed, err := r.decodePresence(&block.positions, encoded, rowCount)
 		if err != nil {
 			return err
 		}
-		if listRows := column.sharedSparse; listRows != nil {
-			added := positions[len(block.positions):]
-			for i, position := range added {
-				added[i] = listRows[position]
-			}
-		}
-		*last = decodedPresence{encoded: encoded[:consumed], rowCount: rowCount, positions: positions[len(block.positions):]}
-		block.positions = positions
+		*last = decodedPresence{encoded: encoded[:consumed], rowCount: rowCount, set: set}
 	}
-	column.sharedSparse = last.positions
+	column.presence = last.set
 	column.Encoded = last.skip(encoded)
 	return nil
 }

@@ -14,7 +14,7 @@ var (
 	hasLaneKernel = true
 	hasAVX2       = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasPOPCNT
 	// Processors older than VBMI2 lower their clock for AVX-512.
-	hasCellKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
+	hasCellKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
 )
 
 // scatterLanes is the loop of matrix.addRows. Each value's offset waits for the previous tag, so it takes turns
@@ -51,6 +51,11 @@ func compressPresent(outputKinds []row.Kind, outputBits, rows []uint64, kinds []
 //
 //go:noescape
 func compressPresentAVX2(outputKinds []row.Kind, outputBits, rows []uint64, kinds []row.Kind, bits []uint64) (count int)
+
+// depositCells is interleaver.depositValues for processors with hasCellKernels.
+//
+//go:noescape
+func depositCells(v *interleaver, rows []rowWord, kinds []row.Kind, values []uint64)
 
 // byteSelections holds, for each mask of eight bytes, the indexes of the selected ones. wordSelections holds the indexes
 // of the selected doublewords for each mask of four quadwords.

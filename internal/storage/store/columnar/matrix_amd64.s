@@ -396,3 +396,45 @@ done:
 	MOVQ R10, count+120(FP)
 	VZEROUPPER
 	RET
+
+// func depositCells(v *interleaver, rows []rowWord, kinds []row.Kind, values []uint64)
+TEXT ·depositCells(SB), NOSPLIT, $0-80
+	MOVQ v+0(FP), DI
+	MOVQ rows_base+8(FP), SI
+	MOVQ rows_len+16(FP), CX
+	MOVQ kinds_base+32(FP), R8
+	MOVQ values_base+56(FP), R9
+	JMP  depositCheck
+
+depositWord:
+	MOVQ        rowWord_index(SI), BX
+	MOVQ        rowWord_bits(SI), AX
+	ADDQ        $rowWord__size, SI
+	PEXTQ       interleaver_union(DI)(BX*8), AX, AX // The cells of the word that this input has.
+	MOVWLZX     interleaver_ranks(DI)(BX*2), BX
+	KMOVQ       AX, K1
+	VPEXPANDB.Z (R8), K1, Z0
+	VMOVDQU8    Z0, K1, interleaver_kinds(DI)(BX*1)
+	POPCNTQ     AX, DX
+	ADDQ        DX, R8
+
+	// Each iteration takes 8 cells from the next one that is set, so a late row takes one. With no cell, the mask is empty.
+depositBits:
+	TZCNTQ      AX, DX
+	SHRXQ       DX, AX, AX
+	ADDQ        DX, BX
+	MOVBLZX     AX, DX
+	KMOVW       DX, K1
+	VPEXPANDQ.Z (R9), K1, Z0
+	VMOVDQU64   Z0, K1, interleaver_bits(DI)(BX*8)
+	POPCNTL     DX, DX
+	LEAQ        (R9)(DX*8), R9
+	ADDQ        $8, BX
+	SHRQ        $8, AX
+	JNE         depositBits
+
+depositCheck:
+	DECQ CX
+	JGE  depositWord
+	VZEROUPPER
+	RET

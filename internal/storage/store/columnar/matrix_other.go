@@ -21,3 +21,7 @@ func decodeCellsAVX2([]row.Kind, []uint64) { panic("decodeCellsAVX2 requires has
 func compressPresentAVX2([]row.Kind, []uint64, []uint64, []row.Kind, []uint64) int {
 	panic("compressPresentAVX2 requires hasAVX2")
 }
+
+func depositCells(*interleaver, []rowWord, []row.Kind, []uint64) {
+	panic("depositCells requires hasCellKernels")
+}

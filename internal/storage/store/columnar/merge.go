@@ -30,7 +30,7 @@ type mergeInput struct {
 	// The rows [startRow, nextRow) of block belong to the current pass.
 	startRow, nextRow int
 	outputRows        [segment.MaxBlockRows]uint16 // By row of block: its row in the output block.
-	runLengths        []uint16                     // If not empty, it divides the rows of the pass into runs of consecutive output rows.
+	lists             []passList                   // By timestamp list of block.
 	nextValues        []int                        // By column of block: the first value that no pass has taken.
 	nextColumn        int
 }
@@ -67,32 +67,54 @@ func countCells(values *codec.Column) int {
 	return values.Len() + textBytes/textBytesPerCell
 }
 
-// findRuns sets runLengths for the pass, if that pays.
-func (in *mergeInput) findRuns() {
-	lengths := in.runLengths[:0]
-	rows := in.outputRows[in.startRow:in.nextRow]
-	for start := 0; start < len(rows) && len(in.block.Columns) > 2; {
-		end := start + 1
-		for end < len(rows) && rows[end] == rows[end-1]+1 {
-			end++
+// passList is the part of an input's timestamp list that belongs to a pass.
+type passList struct {
+	start, end int       // Indexes into the list.
+	outputRows []uint16  // From start on.
+	words      []rowWord // The set of outputRows, relative to the pass.
+	buffer     []uint16
+}
+
+// mapLists sets lists for the pass, whose output rows begin at firstRow.
+func (in *mergeInput) mapLists(firstRow int) {
+	listCount := in.block.CountLists()
+	in.lists = slices.Grow(in.lists[:0], listCount)[:listCount]
+	for index := range in.lists {
+		list := &in.lists[index]
+		if listCount == 1 {
+			list.start, list.end, list.outputRows = in.startRow, in.nextRow, in.outputRows[in.startRow:in.nextRow]
+		} else {
+			rows := in.block.ListRows(index)
+			list.start, list.end = findPositions(rows, in.startRow, in.nextRow)
+			list.buffer = gatherRows(list.buffer, in.outputRows[:], rows[list.start:list.end], 0)
+			list.outputRows = list.buffer
 		}
-		lengths = append(lengths, uint16(end-start))
-		start = end
-	}
-	in.runLengths = lengths
-	if len(lengths)*minMeanRunLength > len(rows) {
-		in.runLengths = lengths[:0]
+		list.words = appendRowWords(list.words[:0], list.outputRows, firstRow)
 	}
 }
 
-const (
-	// From this mean length on, copying runs of rows beats moving each value.
-	minMeanRunLength = 10
-	// With more rows per value, sorting the values' positions beats scanning the rows.
-	sparseRowsPerValue = 128
-	// The pieces of a field with fewer values share their cache lines with other fields.
-	minPrefetchedValues = 512
-)
+// findPositions returns the range of the ascending positions that lie in [low, high).
+func findPositions(positions []uint16, low, high int) (start, end int) {
+	if end = len(positions); end > 0 && int(positions[end-1]) >= high {
+		end, _ = slices.BinarySearch(positions, uint16(high))
+	}
+	if end > 0 && int(positions[0]) < low {
+		start, _ = slices.BinarySearch(positions[:end], uint16(low))
+	}
+	return start, end
+}
+
+// gatherRows returns, in the memory of dst, the element of rows at each of positions less origin.
+func gatherRows(dst, rows, positions []uint16, origin int) []uint16 {
+	dst = slices.Grow(dst[:0], len(positions))[:len(positions)]
+	for i, position := range positions {
+		dst[i] = rows[int(position)-origin]
+	}
+	return dst
+}
+
+// The pieces of a field with fewer values share their cache lines with other fields.
+const minPrefetchedValues = 512
 
 // Merger merges one source's blocks. It works in passes: a pass assigns output rows to the timestamps
 // up to the end of an input block or of the output block, and then moves the values field by field. If one pass
@@ -104,19 +126,20 @@ type Merger struct {
 	columns   columnMap
 	cellCount float64
 
-	pass      []*mergeInput // The inputs that have rows in the pass.
-	heads     []int64
-	pieces    []columnPiece
-	positions []uint16
-	decoded   codec.Column // Of the current piece, if its column stays encoded.
-	merged    cellArray    // Of the current field, by output row.
-	cells     presentCells
-}
+	pass     []*mergeInput // The inputs that have rows in the pass.
+	firstRow int           // The first output row of the pass.
+	heads    []int64
 
-// cellArray has a cell for each row of a block.
-type cellArray struct {
-	kinds [segment.MaxBlockRows + compressPaddingCells]row.Kind
-	bits  [segment.MaxBlockRows + compressPaddingCells]uint64
+	// The current field.
+	pieces      []columnPiece
+	words       []rowWord // Holds the rows of those pieces that lack some of their list.
+	interleaver interleaver
+	text        []byte
+
+	// The current piece.
+	positions []uint16
+	decoded   codec.Column // If its column stays encoded.
+	movedBits []uint64     // If it has strings.
 }
 
 // columnPiece is the part of an input column that belongs to a pass.
@@ -124,6 +147,7 @@ type columnPiece struct {
 	input      *mergeInput
 	column     *segment.Column
 	start, end int
+	rows       []rowWord // The output rows of the values, relative to the pass.
 }
 
 // SumCapacity returns the bytes of memory that its buffers hold. It visits every column.
@@ -169,16 +193,16 @@ func (m *Merger) writeNextBlock(writer *segment.Writer, maxRows int) error {
 		if len(m.inputs) == 0 || m.isOutputFull(maxRows) {
 			break
 		}
-		firstRow := len(m.output.Timestamps)
-		if firstRow < longBlockRows && m.maySpanLongBlock() {
+		m.firstRow = len(m.output.Timestamps)
+		if m.firstRow < longBlockRows && m.maySpanLongBlock() {
 			m.mergeTimestamps(horizon, min(maxRows, longBlockRows))
 		} else {
 			m.mergeTimestamps(horizon, maxRows)
 		}
-		if firstRow == 0 && (m.isOutputFull(maxRows) || !slices.ContainsFunc(m.inputs, (*mergeInput).hasRows)) {
+		if m.firstRow == 0 && (m.isOutputFull(maxRows) || !slices.ContainsFunc(m.inputs, (*mergeInput).hasRows)) {
 			return m.writePass(writer)
 		}
-		if err := m.appendPass(firstRow); err != nil {
+		if err := m.appendPass(); err != nil {
 			return err
 		}
 	}
@@ -280,7 +304,7 @@ func (m *Merger) mergeTimestamps(horizon int64, maxRows int) {
 	for _, input := range m.inputs {
 		input.nextColumn = 0
 		if input.nextRow > input.startRow {
-			input.findRuns()
+			input.mapLists(m.firstRow)
 			m.pass = append(m.pass, input)
 		}
 	}
@@ -288,7 +312,7 @@ func (m *Merger) mergeTimestamps(horizon int64, maxRows int) {
 
 // findNextPieces sets m.pieces to those of the next field that has values in the pass, and returns their number, or 0 at the end.
 func (m *Merger) findNextPieces() (field row.FieldIndex, valueCount int) {
-	m.pieces = m.pieces[:0]
+	m.pieces, m.words = m.pieces[:0], m.words[:0]
 	for valueCount == 0 {
 		field = math.MaxUint32
 		for _, input := range m.pass {
@@ -304,79 +328,100 @@ func (m *Merger) findNextPieces() (field row.FieldIndex, valueCount int) {
 			if index == len(input.block.Columns) || input.block.Columns[index].Field != field {
 				continue
 			}
-			column := &input.block.Columns[index]
-			piece := columnPiece{input: input, column: column, start: input.nextValues[index], end: column.Len()}
-			if input.nextRow < len(input.block.Timestamps) {
-				piece.end, _ = slices.BinarySearch(column.Positions(), uint16(input.nextRow))
-			}
+			column, start := &input.block.Columns[index], input.nextValues[index]
+			rows, count := m.findOutputRows(input, column)
 			input.nextColumn++
-			input.nextValues[index] = piece.end
-			if piece.start < piece.end {
-				m.pieces = append(m.pieces, piece)
-				valueCount += piece.end - piece.start
+			input.nextValues[index] = start + count
+			if count > 0 {
+				m.pieces = append(m.pieces, columnPiece{input: input, column: column, start: start, end: start + count, rows: rows})
+				valueCount += count
 			}
 		}
 	}
 	return field, valueCount
 }
 
+// findOutputRows returns the output rows, relative to the pass, of the values that a column of input has in the pass, and their number.
+func (m *Merger) findOutputRows(input *mergeInput, column *segment.Column) (rows []rowWord, count int) {
+	index, presence := input.block.LocateValues(column)
+	list := &input.lists[index]
+	start, end := findPositions(presence.Listed, list.start, list.end)
+	listed := presence.Listed[start:end]
+	firstWord := len(m.words)
+	switch {
+	case presence.ListsPresent:
+		m.positions = gatherRows(m.positions, list.outputRows, listed, list.start)
+		m.words = appendRowWords(m.words, m.positions, m.firstRow)
+		return m.words[firstWord:], len(listed)
+	case len(listed) == 0:
+		return list.words, len(list.outputRows)
+	}
+	m.words = append(m.words, list.words...)
+	words := m.words[firstWord:]
+	for _, position := range listed {
+		absentRow := uint64(list.outputRows[int(position)-list.start]) - uint64(m.firstRow)
+		for words[0].index < absentRow/64 {
+			words = words[1:]
+		}
+		words[0].bits &^= 1 << (absentRow % 64)
+	}
+	return m.words[firstWord:], len(list.outputRows) - len(listed)
+}
+
 // writePass writes the values of the pass, which has all rows of the output block.
 func (m *Merger) writePass(writer *segment.Writer) error {
 	writer.BeginBlock(m.output.Timestamps)
 	for field, valueCount := m.findNextPieces(); valueCount > 0; field, valueCount = m.findNextPieces() {
-		m.cells.values.Text = m.cells.values.Text[:0]
-		values, err := m.mergePieces(&m.cells.values, 0, valueCount)
+		values, rows, err := m.mergePieces(m.text[:0], valueCount)
 		if err != nil {
 			return err
 		}
-		writer.WriteColumn(field, &values, m.cells.rows)
+		m.text = values.Text
+		writer.WriteColumn(field, &values, rows)
 	}
 	writer.EndBlock()
 	return nil
 }
 
-// appendPass appends the values of the pass, whose rows begin at firstRow, to the output block.
-func (m *Merger) appendPass(firstRow int) error {
+// appendPass appends the values of the pass to the output block.
+func (m *Merger) appendPass() error {
 	for field, valueCount := m.findNextPieces(); valueCount > 0; field, valueCount = m.findNextPieces() {
 		column := m.columns.findColumn(&m.output, field)
-		values, err := m.mergePieces(&column.Values, firstRow, valueCount)
+		values, rows, err := m.mergePieces(column.Values.Text, valueCount)
 		if err != nil {
 			return err
 		}
-		appendRows(column, &values, m.cells.rows, firstRow, len(m.output.Timestamps)-firstRow)
+		column.Values.Text = values.Text
+		appendRows(column, &values, rows, m.firstRow, len(m.output.Timestamps)-m.firstRow)
 	}
 	return nil
 }
 
-// mergePieces scatters the pieces by output row, so that newer values overwrite older ones. It returns the values, whose
-// strings it appends to the text of owner. Unless every row from firstRow on has one, their rows are in m.cells.rows.
-func (m *Merger) mergePieces(owner *codec.Column, firstRow, valueCount int) (codec.Column, error) {
-	kinds := m.merged.kinds[firstRow:len(m.output.Timestamps)]
-	bits := m.merged.bits[firstRow:len(m.output.Timestamps)]
-	isDense := m.coversPass()
-	isSparse := valueCount*sparseRowsPerValue < len(kinds)
-	if !isDense && !isSparse {
-		fillAbsent(kinds)
-	}
-	for i := 0; i < len(m.pieces) && valueCount >= minPrefetchedValues; i++ {
-		m.pieces[i].column.Prefetch()
-	}
+// mergePieces returns the values of the pieces, of which newer ones overwrite older ones, and their rows relative to the pass.
+// It appends their strings to text.
+func (m *Merger) mergePieces(text []byte, valueCount int) (merged codec.Column, rows codec.Bitmap, err error) {
+	m.interleaver.reset(len(m.output.Timestamps) - m.firstRow)
 	for i := range m.pieces {
-		values, err := m.decodePiece(&m.pieces[i])
-		if err != nil {
-			return codec.Column{}, err
+		m.interleaver.addRows(m.pieces[i].rows)
+		if valueCount >= minPrefetchedValues {
+			m.pieces[i].column.Prefetch()
 		}
-		m.pieces[i].scatter(&m.merged, values, owner)
 	}
-	switch {
-	case isDense:
-		return codec.Column{Kinds: kinds, Bits: bits, Text: owner.Text}, nil
-	case isSparse:
-		m.selectScattered(firstRow)
-	default:
-		m.cells.selectFrom(kinds, bits)
+	rows, merged = m.interleaver.finishRows()
+	merged.Text = text
+	for i := range m.pieces {
+		piece := &m.pieces[i]
+		values, err := m.decodePiece(piece)
+		if err != nil {
+			return merged, nil, err
+		}
+		bits := values.Bits[piece.start:piece.end]
+		if len(values.Text) > 0 {
+			bits = m.moveStrings(&merged, values, piece)
+		}
+		m.interleaver.depositValues(piece.rows, values.Kinds[piece.start:piece.end], bits)
 	}
-	return codec.Column{Kinds: m.cells.values.Kinds, Bits: m.cells.values.Bits, Text: owner.Text}, nil
+	return merged, rows, nil
 }
 
 // decodePiece returns all values of the piece's column. Only a column that another pass needs keeps them.
@@ -395,80 +440,18 @@ func (m *Merger) decodePiece(piece *columnPiece) (*codec.Column, error) {
 	}
 }
 
-// selectScattered is m.cells.selectFrom for the few cells that the pieces have set.
-func (m *Merger) selectScattered(firstRow int) {
-	positions := m.positions[:0]
-	for _, piece := range m.pieces {
-		for _, position := range piece.column.Positions()[piece.start:piece.end] {
-			positions = append(positions, piece.input.outputRows[position]-uint16(firstRow))
-		}
-	}
-	slices.Sort(positions)
-	m.positions = slices.Compact(positions)
-	m.cells.rows = codec.MakeBitmap(m.cells.rows, m.positions, len(m.output.Timestamps)-firstRow)
-	values := &m.cells.values
-	values.Kinds = values.Kinds[:0]
-	values.Bits = values.Bits[:0]
-	for _, position := range m.positions {
-		values.Kinds = append(values.Kinds, m.merged.kinds[firstRow+int(position)])
-		values.Bits = append(values.Bits, m.merged.bits[firstRow+int(position)])
-	}
-}
-
-// coversPass reports whether the pieces have a value for every input row of the pass.
-func (m *Merger) coversPass() bool {
-	for i := range m.pieces {
-		if !m.pieces[i].isDense() {
-			return false
-		}
-	}
-	return len(m.pieces) == len(m.pass)
-}
-
-func (p *columnPiece) isDense() bool { return p.end-p.start == p.input.nextRow-p.input.startRow }
-
-// scatter stores the piece's part of values by output row, and appends their text to that of owner.
-func (p *columnPiece) scatter(cells *cellArray, values, owner *codec.Column) {
-	input := p.input
-	positions := p.column.Positions()[p.start:p.end]
-	kinds := values.Kinds[p.start:p.end]
-	bits := values.Bits[p.start:p.end]
-	if p.isDense() && len(input.runLengths) > 0 {
-		start := 0
-		for _, length := range input.runLengths {
-			target := input.outputRows[input.startRow+start]
-			end := start + int(length)
-			copy(cells.kinds[target:], kinds[start:end])
-			copy(cells.bits[target:], bits[start:end])
-			start = end
-		}
-	} else {
-		scatterValues(cells, &input.outputRows, positions, kinds, bits)
-	}
-	if len(values.Text) == 0 {
-		return
-	}
+// moveStrings appends the strings in the piece's part of values to the text of owner, and returns that part's bits with the new references.
+func (m *Merger) moveStrings(owner, values *codec.Column, piece *columnPiece) []uint64 {
+	m.movedBits = append(m.movedBits[:0], values.Bits[piece.start:piece.end]...)
 	previous, moved := uint64(0), uint64(0) // A repeated string is copied once.
-	for i, kind := range kinds {
+	for i, kind := range values.Kinds[piece.start:piece.end] {
 		if kind != row.KindString {
 			continue
 		}
-		if bits[i] != previous {
-			previous, moved = bits[i], owner.AppendText(values.Value(p.start+i).Text)
+		if m.movedBits[i] != previous {
+			previous, moved = m.movedBits[i], owner.AppendText(values.Value(piece.start+i).Text)
 		}
-		cells.bits[input.outputRows[positions[i]]] = moved
+		m.movedBits[i] = moved
 	}
-}
-
-// scatterValues is a function of its own so that its loop keeps everything in registers.
-//
-//go:noinline
-func scatterValues(cells *cellArray, outputRows *[segment.MaxBlockRows]uint16, positions []uint16, kinds []row.Kind, bits []uint64) {
-	kinds = kinds[:len(positions)]
-	bits = bits[:len(positions)]
-	for i, position := range positions {
-		target := outputRows[position%segment.MaxBlockRows] % segment.MaxBlockRows // This spares the bounds checks.
-		cells.kinds[target] = kinds[i]
-		cells.bits[target] = bits[i]
-	}
+	return m.movedBits
 }

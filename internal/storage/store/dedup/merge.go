@@ -26,29 +26,37 @@ func (m *MergeInput) refill() (err error) {
 func Merge(writer *segment.Writer, inputs []*MergeInput, floor int64) error {
 	var previous segment.Batch
 	for written := false; ; {
-		var least *MergeInput
+		// Of equal records the newest comes first, because it may have to keep its ID.
+		var least, second *MergeInput
 		for _, input := range inputs {
-			if len(input.pending) == 0 {
-				if err := input.refill(); err != nil {
-					return err
-				}
+			if err := input.refill(); err != nil {
+				return err
 			}
-			// Of equal records the newest comes first, because it may have to keep its ID.
-			if len(input.pending) > 0 && (least == nil || segment.CompareBatches(input.pending[0], least.pending[0]) <= 0) {
-				least = input
+			switch {
+			case len(input.pending) == 0:
+			case least == nil || segment.CompareBatches(input.pending[0], least.pending[0]) <= 0:
+				least, second = input, least
+			case second == nil || segment.CompareBatches(input.pending[0], second.pending[0]) < 0:
+				second = input
 			}
 		}
 		if least == nil {
 			return nil
 		}
-		batch := least.pending[0]
-		least.pending = least.pending[1:]
-		if batch.IsBelow(floor) || written && segment.CompareBatches(previous, batch) == 0 {
-			continue
+		// Neighbors overlap only in their late batches, so one search of the inputs yields many records.
+		count := 1
+		for count < len(least.pending) && (second == nil || segment.CompareBatches(least.pending[count], second.pending[0]) < 0) {
+			count++
 		}
-		batch.HasID = batch.HasID && least.KeepsIDs
-		writer.AddBatch(batch)
-		previous = batch
-		written = true
+		for _, batch := range least.pending[:count] {
+			if batch.IsBelow(floor) || written && segment.CompareBatches(previous, batch) == 0 {
+				continue
+			}
+			batch.HasID = batch.HasID && least.KeepsIDs
+			writer.AddBatch(batch)
+			previous = batch
+			written = true
+		}
+		least.pending = least.pending[count:]
 	}
 }
