@@ -89,13 +89,14 @@ func (e *Encoder) replaceWithDictionary(dst []byte, start int, values []uint64) 
 // hasExcessRepetitions reports whether a prefix of values has more deltas of 0 than
 // of 1 and -1 together. Values that use every integer have half as many.
 func hasExcessRepetitions(values []uint64) bool {
-	var counts [3]int
-	for index := 1; index < min(len(values), 1024); index++ {
-		if delta := values[index] - values[index-1] + 1; delta < 3 {
-			counts[delta]++
-		}
+	// A lookup replaces a branch, which would be unpredictable.
+	weights := [4]int{-1, 1, -1, 0}
+	excess, previous := 0, values[0]
+	for _, value := range values[1:min(len(values), 1024)] {
+		excess += weights[min(value-previous+1, 3)]
+		previous = value
 	}
-	return counts[1] > counts[0]+counts[2]
+	return excess > 0
 }
 
 func (d *Decoder) readDictionary(values []uint64, depth int) {

@@ -19,25 +19,50 @@ type symbolCounts [symbolCount]int
 
 func countSymbols(symbols []byte) (counts symbolCounts) {
 	// With four tables, consecutive equal symbols do not wait for each other's stores.
-	var tables [4][256]uint16
+	var tables [4][symbolCount]uint16
 	for ; len(symbols) >= 8; symbols = symbols[8:] {
-		tables[0][symbols[0]]++
-		tables[1][symbols[1]]++
-		tables[2][symbols[2]]++
-		tables[3][symbols[3]]++
-		tables[0][symbols[4]]++
-		tables[1][symbols[5]]++
-		tables[2][symbols[6]]++
-		tables[3][symbols[7]]++
+		tables[0][symbols[0]%symbolCount]++
+		tables[1][symbols[1]%symbolCount]++
+		tables[2][symbols[2]%symbolCount]++
+		tables[3][symbols[3]%symbolCount]++
+		tables[0][symbols[4]%symbolCount]++
+		tables[1][symbols[5]%symbolCount]++
+		tables[2][symbols[6]%symbolCount]++
+		tables[3][symbols[7]%symbolCount]++
 	}
 	for _, symbol := range symbols {
-		tables[0][symbol]++
+		tables[0][symbol%symbolCount]++
 	}
 	for symbol := range counts {
 		counts[symbol] = int(tables[0][symbol]) + int(tables[1][symbol]) + int(tables[2][symbol]) + int(tables[3][symbol])
 	}
 	return counts
 }
+
+// boundHuffmanBits returns a lower bound on the result of buildHuffman for total symbols: their entropy, and the code lengths.
+func (c *symbolCounts) boundHuffmanBits(total int) int {
+	if total > MaxBlockValues {
+		return 0
+	}
+	// The slack covers the rounding of the logarithms, so that the choice of a coder is the same on every processor.
+	const slackBits = 4
+	entropy, listedCount := weightedLogarithms[total], 0
+	for symbol, count := range c {
+		entropy -= weightedLogarithms[count]
+		if count > 0 && symbol < huffmanEscape {
+			listedCount = symbol + 1
+		}
+	}
+	return int(entropy) - slackBits + 8*(3+listedCount/2)
+}
+
+// weightedLogarithms holds n*log2(n) at each index n.
+var weightedLogarithms = func() (table [MaxBlockValues + 1]float32) {
+	for n := 1; n < len(table); n++ {
+		table[n] = float32(float64(n) * math.Log2(float64(n)))
+	}
+	return table
+}()
 
 // buildHuffman sets c to a canonical Huffman code for counts, and returns the size
 // in bits of its lengths and the code words. With a single symbol no code is possible,

@@ -45,7 +45,8 @@ func (e *Encoder) appendDense(dst []byte, residuals *residualCodes) ([]byte, res
 		var riceBits int
 		shift, riceBits = chooseRiceShift(&counts, huffmanShift)
 		// Rice codes decode faster, so Huffman codes must save about 1.5%.
-		if e.huffman.buildHuffman(&counts)+len(codes)*int(huffmanShift) < riceBits-riceBits/64 {
+		limitBits := riceBits - riceBits/64 - len(codes)*int(huffmanShift)
+		if counts.boundHuffmanBits(len(codes)) < limitBits && e.huffman.buildHuffman(&counts) < limitBits {
 			dst = appendRemainders(e.huffman.appendLengths(append(dst, byte(huffmanShift))), codes, huffmanShift)
 			dst = dst[:len(dst)+kernels.writePrefixCodes(dst[len(dst):cap(dst)], quotients, &e.huffman)]
 			return appendExcesses(dst, codes, quotients, huffmanShift, huffmanEscape), coderHuffman
@@ -85,15 +86,9 @@ func (r *residualCodes) estimateRiceShift() uint64 {
 func chooseRiceShift(counts *symbolCounts, countShift uint64) (bestShift uint64, bestBits int) {
 	for shift := countShift; shift <= min(countShift+huffmanShiftReduction+1, maxRiceShift); shift++ {
 		bitCount := 0
+		wordBits := &riceWordBits[shift-countShift]
 		for symbol, count := range counts {
-			quotient := symbol >> (shift - countShift)
-			switch {
-			case symbol == huffmanEscape:
-				quotient = riceEscape // The magnitude is unknown.
-			case quotient >= riceEscape:
-				quotient = riceEscape + 8
-			}
-			bitCount += count * (quotient + 1 + int(shift))
+			bitCount += count * (wordBits[symbol] + int(shift))
 		}
 		if shift == countShift || bitCount < bestBits {
 			bestShift = shift
@@ -102,6 +97,23 @@ func chooseRiceShift(counts *symbolCounts, countShift uint64) (bestShift uint64,
 	}
 	return bestShift, bestBits
 }
+
+// riceWordBits holds the estimated size of a quotient's Rice code word, by its further shift and its Huffman symbol.
+var riceWordBits = func() (table [huffmanShiftReduction + 2][symbolCount]int) {
+	for shift := range table {
+		for symbol := range symbolCount {
+			quotient := symbol >> shift
+			switch {
+			case symbol == huffmanEscape:
+				quotient = riceEscape // The magnitude is unknown.
+			case quotient >= riceEscape:
+				quotient = riceEscape + 8
+			}
+			table[shift][symbol] = quotient + 1
+		}
+	}
+	return table
+}()
 
 // appendRemainders appends the first part of split codes, and leaves enough capacity for the second.
 func appendRemainders(dst []byte, codes []uint64, shift uint64) []byte {

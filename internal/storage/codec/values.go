@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -97,21 +98,21 @@ func (e *Encoder) selectClass(column *Column, classes []uint64, class uint64) Co
 
 // DecodeValues appends the count values of the block src to dst. Each equals the
 // encoded value according to row.Value.Equal; a float may have another kind, and a
-// decimal may have trailing zeros. After an error dst is unchanged.
+// decimal may have trailing zeros. After an error dst has the same values.
 func (d *Decoder) DecodeValues(dst *Column, src []byte, count int) error {
 	if err := d.beginBlock(src, count); err != nil {
 		return err
 	}
-	extended := *dst
-	added := Column{Text: dst.Text}
-	extended.Kinds, added.Kinds = extendSlice(dst.Kinds, count)
-	extended.Bits, added.Bits = extendSlice(dst.Bits, count)
+	// The fields are set one by one: a copy of a whole Column would wait for the stores of its parts.
+	var added Column
+	length := dst.Len()
+	dst.Kinds, dst.Bits = slices.Grow(dst.Kinds, count), slices.Grow(dst.Bits, count)
+	added.Kinds, added.Bits, added.Text = dst.Kinds[length:length+count], dst.Bits[length:length+count], dst.Text
 	d.readValues(&added, 0)
 	if err := d.finishBlock(); err != nil {
 		return err
 	}
-	extended.Text = added.Text
-	*dst = extended
+	dst.Kinds, dst.Bits, dst.Text = dst.Kinds[:length+count], dst.Bits[:length+count], added.Text
 	return nil
 }
 

@@ -72,7 +72,6 @@ func (g *grouper) assignLists(encoder *codec.Encoder, block *columnSetBuilder, t
 		}
 	}
 	if others.columnCount > 0 {
-		others.rowCount = countRows(others.rows)
 		g.encodeTimestamps(encoder, others, timestamps)
 		g.lists = append(g.lists, others)
 	}
@@ -115,14 +114,12 @@ func (g *grouper) findGroups(block *columnSetBuilder) []fieldGroup {
 		for i := range columns {
 			switch column := &columns[i]; {
 			case column.list != unassigned:
-			case group.admitsColumn(block.locateRows(column), 1+int(column.valueCount)/minValuesPerRun):
-				group.addColumn(block.locateRows(column))
+			case group.tryColumn(block.locateRows(column), int(column.valueCount)):
 				column.list = index
 			case leader == nil || column.valueCount > leader.valueCount:
 				leader = column
 			}
 		}
-		group.rowCount = countRows(group.rows)
 	}
 	return groups
 }
@@ -182,10 +179,26 @@ func (f *fieldGroup) reset(wordCount int) {
 }
 
 func (f *fieldGroup) addColumn(rows codec.Bitmap) {
+	f.rowCount = 0
 	for index, word := range rows {
 		f.rows[index] |= word
+		f.rowCount += bits.OnesCount64(f.rows[index])
 	}
 	f.columnCount++
+}
+
+// tryColumn adds a column with valueCount rows if it belongs to the group, and reports whether it does.
+func (f *fieldGroup) tryColumn(rows codec.Bitmap, valueCount int) bool {
+	maxRuns := 1 + valueCount/minValuesPerRun
+	if f.rowCount-valueCount <= maxRuns && isSubset(rows, f.rows) { // The usual case needs no count of runs.
+		f.columnCount++
+		return true
+	}
+	isAdmitted := f.admitsColumn(rows, maxRuns)
+	if isAdmitted {
+		f.addColumn(rows)
+	}
+	return isAdmitted
 }
 
 // admitsColumn reports whether a column with the given rows adds at most maxRuns runs of absent rows to the presence sets of
@@ -228,11 +241,12 @@ func (f *fieldGroup) extractRows(dst, rows codec.Bitmap, count int) codec.Bitmap
 	return dst
 }
 
-func countRows(rows codec.Bitmap) (count int) {
-	for _, word := range rows {
-		count += bits.OnesCount64(word)
+func isSubset(rows, superset codec.Bitmap) bool {
+	var excess uint64
+	for index, word := range superset[:len(rows)] {
+		excess |= rows[index] &^ word
 	}
-	return count
+	return excess == 0
 }
 
 // clearBitmap returns the empty set of wordCount words, in the memory of dst.

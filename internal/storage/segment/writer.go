@@ -91,10 +91,11 @@ func (w *Writer) BeginSource(source row.SourceID) {
 // WriteBlock writes a block that has no empty column.
 func (w *Writer) WriteBlock(block *Block) {
 	w.BeginBlock(block.Timestamps)
+	var previous []uint16 // The positions of w.present. Fields that are sampled together have the same.
 	for i := range block.Columns {
 		column := &block.Columns[i]
-		if column.Values.Len() < len(block.Timestamps) {
-			w.present = codec.MakeBitmap(w.present, column.Positions(), len(block.Timestamps))
+		if positions := column.Positions(); len(positions) < len(block.Timestamps) && !areEqual(positions, previous) {
+			w.present, previous = codec.MakeBitmap(w.present, positions, len(block.Timestamps)), positions
 		}
 		w.WriteColumn(column.Field, &column.Values, w.present)
 	}
@@ -144,7 +145,7 @@ func (w *Writer) writeColumnSet() (length int64) {
 	// A reference costs a reader one more access, so it must save a good part of the block.
 	const minSharedBytes, maxCellsPerSharedByte = 8, 32
 	block, recent := &w.block, &w.recentTimestamps[w.blockCount%len(w.recentTimestamps)]
-	isRepeated := bytes.Equal(viewAsBytes(recent.timestamps), viewAsBytes(w.timestamps))
+	isRepeated := areEqual(recent.timestamps, w.timestamps)
 	if !isRepeated {
 		recent.timestamps, recent.encoded = append(recent.timestamps[:0], w.timestamps...), recent.encoded[:0]
 	}
@@ -165,9 +166,12 @@ func (w *Writer) writeColumnSet() (length int64) {
 	return length
 }
 
-// viewAsBytes lets a comparison of slices use vector instructions.
-func viewAsBytes(timestamps []int64) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(timestamps))), 8*len(timestamps))
+// areEqual is slices.Equal with vector instructions.
+func areEqual[T int64 | uint16](left, right []T) bool {
+	viewAsBytes := func(elements []T) []byte {
+		return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), int(unsafe.Sizeof(T(0)))*len(elements))
+	}
+	return bytes.Equal(viewAsBytes(left), viewAsBytes(right))
 }
 
 func (w *Writer) recordLastBlocks(columns []pendingColumn) {
