@@ -282,8 +282,18 @@ func subtractPredictions(codes, values, previous []uint64, previousMask, offset 
 
 // applyFilter sets each predictions[i] from history[i:i+historyLength].
 func applyFilter(predictions, history []uint64, filter *linearFilter) {
+	if len(predictions) == 0 {
+		return
+	}
+	// This is predictValue, with a running sum of the older values.
+	olderSum := history[0] + history[1] + history[2]
 	for index := range predictions {
-		predictions[index] = filter.predictValue((*[historyLength]uint64)(history[index:]))
+		window := (*[historyLength]uint64)(history[index : index+historyLength])
+		olderSum += window[3]
+		sum := filter.constant + filter.olderTap*olderSum +
+			filter.recentTaps[0]*window[4] + filter.recentTaps[1]*window[5] + filter.recentTaps[2]*window[6] + filter.recentTaps[3]*window[7]
+		predictions[index] = window[7] + uint64(int64(sum)>>coefficientFractionBits)
+		olderSum -= window[0]
 	}
 }
 

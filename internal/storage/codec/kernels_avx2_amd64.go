@@ -49,6 +49,7 @@ var avx2Kernels = func() kernelSet {
 	set.sumFloats = sumFloatsInParts
 	set.writeUnaryCodes = writeUnaryCodesAVX2
 	set.listPositions = listPositionsAVX2
+	set.sumProducts = sumProductsAVX2
 	return set
 }()
 
@@ -166,6 +167,7 @@ func writeUnaryCodesAVX2(buffer []byte, codes []uint64, shift uint64) (byteCount
 func listPositionsAVX2(positions []uint16, bitmap []uint64) (count int)
 func splitFloat32sAVX2(mantissas, corrections []uint64, floats []float64, power, inversePower float64) (union uint64)
 func addOffsetAVX2(values []uint64, offset uint64)
+func sumProductsAVX2(sums *normalEquations, samples []fitSample)
 
 // measureWindowsAVX2 returns the three sums of sampleWindows in 16 bits each. They are valid if no residual reaches 2^51.
 //

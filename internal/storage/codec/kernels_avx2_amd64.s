@@ -507,3 +507,46 @@ TEXT ·addFloatsAVX2(SB), NOSPLIT, $0-40
 	VMOVUPD Y13, (floatLanes_squares+32)(DX)
 	VZEROUPPER
 	RET
+
+// ADD_PRODUCT adds the product of Y7 and one element of the sample to sum. The rounding is that of the portable function.
+#define ADD_PRODUCT(element, sum) \
+	VBROADCASTSD (8*element)(SI), Y8; \
+	VMULPD       Y7, Y8, Y8; \
+	VADDPD       Y8, sum, sum
+
+// Each pass over the samples computes four columns of the sums, which start at the offset BX.
+TEXT ·sumProductsAVX2(SB), NOSPLIT, $0-32
+	MOVQ sums+0(FP), DI
+	XORL BX, BX
+
+productPass:
+	MOVQ samples_base+8(FP), SI
+	MOVQ samples_len+16(FP), CX
+	VZEROALL
+	JMP  productCheck
+
+productLoop:
+	VMOVUPD (SI)(BX*1), Y7
+	ADD_PRODUCT(0, Y0)
+	ADD_PRODUCT(1, Y1)
+	ADD_PRODUCT(2, Y2)
+	ADD_PRODUCT(3, Y3)
+	ADD_PRODUCT(4, Y4)
+	ADD_PRODUCT(5, Y5)
+	ADD_PRODUCT(6, Y6)
+	ADDQ    $64, SI
+
+productCheck:
+	DECQ    CX
+	JGE     productLoop
+	VMOVUPD Y0, 0(DI)(BX*1)
+	VMOVUPD Y1, 64(DI)(BX*1)
+	VMOVUPD Y2, 128(DI)(BX*1)
+	VMOVUPD Y3, 192(DI)(BX*1)
+	VMOVUPD Y4, 256(DI)(BX*1)
+	VMOVUPD Y5, 320(DI)(BX*1)
+	VMOVUPD Y6, 384(DI)(BX*1)
+	XORL    $32, BX
+	JNE     productPass
+	VZEROUPPER
+	RET

@@ -75,15 +75,17 @@ func (m *linearModel) addPredictions(values []uint64) {
 	if len(values) <= historyLength {
 		return
 	}
-	// This is predictValue, arranged so that each value waits for only one
-	// multiplication by the previous one, which stays in a register.
-	previous, olderSum := values[7], values[0]+values[1]+values[2]+values[3]
+	// This is predictValue, arranged so that each value waits for only one multiplication by the previous one. The three
+	// latest values stay in registers, and the rest of each sum is computed an iteration early, or the compiler would reorder it.
+	previous, second, third, olderSum := values[7], values[6], values[5], values[0]+values[1]+values[2]+values[3]
+	sum := filter.constant + filter.olderTap*olderSum + filter.recentTaps[0]*values[4] + filter.recentTaps[1]*values[5] + filter.recentTaps[2]*values[6]
 	for index := range len(values) - historyLength {
 		window := (*[historyLength + 1]uint64)(values[index : index+historyLength+1])
-		sum := filter.constant + filter.olderTap*olderSum +
-			filter.recentTaps[0]*window[4] + filter.recentTaps[1]*window[5] + filter.recentTaps[2]*window[6]
+		base := previous + window[8]
+		product := sum + filter.recentTaps[3]*previous
 		olderSum += window[4] - window[0]
-		previous = previous + window[8] + uint64(int64(sum+filter.recentTaps[3]*previous)>>coefficientFractionBits)
+		sum = filter.constant + filter.olderTap*olderSum + filter.recentTaps[0]*third + filter.recentTaps[1]*second + filter.recentTaps[2]*previous
+		third, second, previous = second, previous, base+uint64(int64(product)>>coefficientFractionBits)
 		window[8] = previous
 	}
 }

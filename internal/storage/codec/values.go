@@ -116,9 +116,17 @@ func (d *Decoder) DecodeValues(dst *Column, src []byte, count int) error {
 	return nil
 }
 
-// HasOnlyNumbers reports whether the header of the value block src rules out strings.
-func HasOnlyNumbers(src []byte) bool {
-	return len(src) > 0 && (src[0] < layoutConstantString || src[0] == layoutCorrected)
+// MeasureText returns the total length of the strings in the value block src of count values, if its header shows that.
+func MeasureText(src []byte, count int) (textBytes int, isKnown bool) {
+	if IsRepeatedString(src) {
+		return count * max(0, len(src)-2), true
+	}
+	return 0, len(src) > 0 && (src[0] < layoutConstantString || src[0] == layoutCorrected)
+}
+
+// IsRepeatedString reports whether the value block src is one short string. Such a block is valid for any count.
+func IsRepeatedString(src []byte) bool {
+	return len(src) >= 2 && src[0] == layoutConstantString && src[1] < 0x80
 }
 
 // readValues fills the Kinds and Bits of column, and appends to its Text, from a

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sort"
@@ -45,10 +46,21 @@ type Column struct {
 	presence codec.Presence
 }
 
-// EncodedValues are the numbers of a column that are not decoded yet.
+// EncodedValues are the values of a column that are not decoded yet.
 type EncodedValues struct {
 	data  []byte
 	Count int
+}
+
+// MeasureText returns the total length of the strings.
+func (v EncodedValues) MeasureText() int {
+	textBytes, _ := codec.MeasureText(v.data, v.Count)
+	return textBytes
+}
+
+// RepeatsStringOf reports whether all values of v and of other are one string.
+func (v EncodedValues) RepeatsStringOf(other EncodedValues) bool {
+	return codec.IsRepeatedString(v.data) && bytes.Equal(v.data, other.data)
 }
 
 // Len returns the number of values, whether they are decoded or not.

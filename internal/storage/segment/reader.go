@@ -17,6 +17,8 @@ const (
 	scanReadaheadBytes = 32 << 10
 	// maxBlockValues bounds the memory of a decoded block. It admits a row with every possible field.
 	maxBlockValues = 1 << 24
+	// maxKeptSharedRows bounds the memory of each of the thousands of readers that a query may have.
+	maxKeptSharedRows = 1024
 )
 
 // Decoder holds the scratch memory of decoding. Readers on one goroutine may share it.
@@ -53,7 +55,7 @@ type Reader struct {
 	shared                        readBuffer // Of timestamps that belong to an earlier block.
 	lastReadings                  readBuffer // Of a stub.
 
-	// The shared timestamps that were decoded last, with SequentialAccess.
+	// The shared timestamps that were decoded last. Only SequentialAccess keeps more than maxKeptSharedRows.
 	sharedExtent     Extent
 	sharedTimestamps []int64
 
@@ -108,7 +110,7 @@ func (r *Reader) ReadTimestamps(dst []int64, block *ColumnSet, list int) ([]int6
 		return dst[:0], err
 	}
 	dst, err = r.decodeTimestamps(dst, encoded, rowCount)
-	if block.isShared && !r.shared.useCache {
+	if block.isShared && (!r.shared.useCache || rowCount <= maxKeptSharedRows) {
 		r.sharedExtent, r.sharedTimestamps = extent, append(r.sharedTimestamps[:0], dst...)
 	}
 	return dst, err
@@ -282,7 +284,7 @@ func (r *Reader) DecodeColumn(column *Column) error {
 }
 
 // OpenBlock is ReadBlock for a block that is not modified, and whose positions only Block.LocateValues reads. It leaves the
-// numbers in Column.Encoded, which is valid until the reader reads another block.
+// numbers and repeated strings in Column.Encoded, which is valid until the reader reads another block.
 func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	dst.Reset()
 	dst.positions = dst.positions[:0]
@@ -315,7 +317,7 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 		if valueCount > maxBlockValues {
 			return r.file.ReportCorruption(fmt.Errorf("block has more than %d values", maxBlockValues))
 		}
-		if codec.HasOnlyNumbers(column.Encoded.data) {
+		if _, isKnown := codec.MeasureText(column.Encoded.data, column.Encoded.Count); isKnown {
 			continue
 		}
 		if err := r.DecodeColumn(column); err != nil {

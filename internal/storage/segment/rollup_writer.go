@@ -116,6 +116,9 @@ func (w *RollupWriter) endChunk() {
 	chunk.Offset = int64(len(w.tile))
 	w.tile = w.encoder.AppendChunk(w.tile, w.pending)
 	chunk.Length = int64(len(w.tile)) - chunk.Offset
+	if len(w.chunks) == cap(w.chunks) { // The growth of append would copy each chunk four times.
+		w.chunks = slices.Grow(w.chunks, len(w.chunks))
+	}
 	w.chunks = append(w.chunks, chunk)
 	w.info.Times = w.info.Times.Add(chunk.Times).limitRanges(maxRollupRanges)
 	w.sampler.add([]int64{w.pending[len(w.pending)/2].FirstTimestamp}, chunk.Length)

@@ -6,14 +6,15 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
 // stageTimes holds the CPU time of each stage of BenchmarkWriteStages.
-type stageTimes struct{ flush, merge, rollup, dense time.Duration }
+type stageTimes struct{ flush, merge, rollup, dense, scan time.Duration }
 
 // BenchmarkWriteStages replays the same 17 memtables in each iteration, so that the generator is outside the loop. It
-// flushes them, merges the last 16, computes rollups, and rewrites everything densely.
+// flushes them, merges the last 16, computes rollups, rewrites everything densely, and aggregates it by a step that no rollup serves.
 func BenchmarkWriteStages(b *testing.B) {
 	const memtableCount = 17
 	for _, profile := range []string{"tidy", "fleet", "narrow", "vibration"} {
@@ -37,6 +38,7 @@ func BenchmarkWriteStages(b *testing.B) {
 			b.ReportMetric(float64(times.merge)/readingCount*memtableCount/(memtableCount-1), "merge-ns")
 			b.ReportMetric(float64(times.rollup)/readingCount, "rollup-ns")
 			b.ReportMetric(float64(times.dense)/readingCount, "dense-ns")
+			b.ReportMetric(float64(times.scan)/readingCount, "scan-ns")
 		})
 	}
 }
@@ -77,5 +79,14 @@ func runWriteStages(b *testing.B, shared *Shared, memtables [][][]byte, times *s
 		return store.maintenance.runner.Run(b.Context(), snapshot.state.Version, snapshot.state.Version.Segments, codec.Compact)
 	})
 	reportSize("dense-B")
+	runStage(&times.scan, func(snapshot *Snapshot) error {
+		reader, query := snapshot.NewReader(), querySummaries(row.AllTime, int64(61*time.Second))
+		for source := range snapshot.Catalog().Sources() {
+			if err := query(reader, selectAllFields(snapshot.Catalog(), source)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	return readingCount
 }

@@ -28,11 +28,12 @@ type mergeInput struct {
 	block       segment.Block
 	cellsPerRow float64
 	// The rows [startRow, nextRow) of block belong to the current pass.
-	startRow, nextRow int
-	outputRows        [segment.MaxBlockRows]uint16 // By row of block: its row in the output block.
-	lists             []passList                   // By timestamp list of block.
-	nextValues        []int                        // By column of block: the first value that no pass has taken.
-	nextColumn        int
+	startRow, nextRow  int
+	outputRows         [segment.MaxBlockRows]uint16 // By row of block: its row in the output block.
+	lists              []passList                   // By timestamp list of block.
+	nextValues         []int                        // By column of block: the first value that no pass has taken.
+	previousTimestamps []int64                      // Those that block had before the current source.
+	nextColumn         int
 }
 
 // advance loads blocks until one has unmerged rows, and reports whether one has.
@@ -48,7 +49,7 @@ func (in *mergeInput) advance() (bool, error) {
 		cellCount := 0
 		in.nextValues = in.nextValues[:0]
 		for i := range in.block.Columns {
-			cellCount += countCells(&in.block.Columns[i].Values) + in.block.Columns[i].Encoded.Count
+			cellCount += countCells(&in.block.Columns[i])
 			in.nextValues = append(in.nextValues, 0)
 		}
 		in.nextRow = 0
@@ -57,14 +58,14 @@ func (in *mergeInput) advance() (bool, error) {
 	return true, nil
 }
 
-func countCells(values *codec.Column) int {
-	textBytes := 0
+func countCells(column *segment.Column) int {
+	values, textBytes := &column.Values, column.Encoded.MeasureText()
 	for i := 0; i < values.Len() && len(values.Text) > 0; i++ {
 		if values.Kinds[i] == row.KindString {
 			textBytes += int(uint32(values.Bits[i]))
 		}
 	}
-	return values.Len() + textBytes/textBytesPerCell
+	return column.Len() + textBytes/textBytesPerCell
 }
 
 // passList is the part of an input's timestamp list that belongs to a pass.
@@ -129,12 +130,15 @@ type Merger struct {
 	pass     []*mergeInput // The inputs that have rows in the pass.
 	firstRow int           // The first output row of the pass.
 	heads    []int64
+	// If the last source took a single pass over sole blocks, these are the number of its inputs and its maxRows. Otherwise the first is 0.
+	repeatableInputCount, repeatableMaxRows int
 
 	// The current field.
 	pieces      []columnPiece
 	words       []rowWord // Holds the rows of those pieces that lack some of their list.
 	interleaver interleaver
-	text        []byte
+	merged      codec.Column // Its arrays are those of interleaver.
+	text        []byte       // That of merged in writePass.
 
 	// The current piece.
 	positions []uint16
@@ -168,19 +172,63 @@ func (m *Merger) WriteBlocks(ctx context.Context, writer *segment.Writer, loader
 	m.inputs = append(m.inputs[:0], m.storage[:len(loaders)]...)
 	for i, input := range m.inputs {
 		input.loader = loaders[i]
+		input.previousTimestamps, input.block.Timestamps = input.block.Timestamps, input.previousTimestamps
 		input.block.Reset()
 		input.nextRow = 0
 	}
-	for {
+	if _, err := m.advanceInputs(); err != nil {
+		return err
+	}
+	isSimple := len(m.inputs) == len(loaders) && m.hasSoleBlocks()
+	if isSimple && m.repeatPass(maxRows) {
+		return cmp.Or(m.writePass(writer), admission.Yield(ctx), writer.Err())
+	}
+	m.repeatableInputCount = 0
+	for blockCount := 0; ; blockCount++ {
+		m.output.Reset()
+		m.cellCount = 0
 		if err := m.writeNextBlock(writer, maxRows); err != nil || len(m.output.Timestamps) == 0 {
 			return err
 		}
-		m.output.Reset()
-		m.cellCount = 0
+		if !slices.ContainsFunc(m.inputs, (*mergeInput).hasRows) {
+			if isSimple && blockCount == 0 && m.firstRow == 0 {
+				m.repeatableInputCount, m.repeatableMaxRows = len(loaders), maxRows
+			}
+			return cmp.Or(admission.Yield(ctx), writer.Err())
+		}
 		if err := cmp.Or(admission.Yield(ctx), writer.Err()); err != nil {
 			return err
 		}
 	}
+}
+
+// hasSoleBlocks reports whether each input has one block with one timestamp list, and all their cells fit one output block.
+func (m *Merger) hasSoleBlocks() bool {
+	var cellCount float64
+	for _, input := range m.inputs {
+		if input.loader.CountBlocks() > 0 || input.block.CountLists() > 1 {
+			return false
+		}
+		cellCount += float64(input.cellsPerRow * float64(len(input.block.Timestamps)))
+	}
+	return cellCount < maxBlockCells/2 // The margin covers the rounding in mergeTimestamps.
+}
+
+// repeatPass makes the previous source's only pass the current one, if each input has the same timestamps. That is usual
+// with one source per sensor, where merging the timestamps would cost as much as the values.
+func (m *Merger) repeatPass(maxRows int) bool {
+	if len(m.inputs) != m.repeatableInputCount || maxRows != m.repeatableMaxRows {
+		return false
+	}
+	for _, input := range m.inputs {
+		if !slices.Equal(input.block.Timestamps, input.previousTimestamps) {
+			return false
+		}
+	}
+	for _, input := range m.inputs {
+		input.nextColumn = 0
+	}
+	return true
 }
 
 // writeNextBlock writes one block, unless the inputs are exhausted. It leaves the timestamps in m.output.
@@ -372,12 +420,12 @@ func (m *Merger) findOutputRows(input *mergeInput, column *segment.Column) (rows
 func (m *Merger) writePass(writer *segment.Writer) error {
 	writer.BeginBlock(m.output.Timestamps)
 	for field, valueCount := m.findNextPieces(); valueCount > 0; field, valueCount = m.findNextPieces() {
-		values, rows, err := m.mergePieces(m.text[:0], valueCount)
+		rows, err := m.mergePieces(m.text[:0], valueCount)
 		if err != nil {
 			return err
 		}
-		m.text = values.Text
-		writer.WriteColumn(field, &values, rows)
+		m.text = m.merged.Text
+		writer.WriteColumn(field, &m.merged, rows)
 	}
 	writer.EndBlock()
 	return nil
@@ -387,19 +435,19 @@ func (m *Merger) writePass(writer *segment.Writer) error {
 func (m *Merger) appendPass() error {
 	for field, valueCount := m.findNextPieces(); valueCount > 0; field, valueCount = m.findNextPieces() {
 		column := m.columns.findColumn(&m.output, field)
-		values, rows, err := m.mergePieces(column.Values.Text, valueCount)
+		rows, err := m.mergePieces(column.Values.Text, valueCount)
 		if err != nil {
 			return err
 		}
-		column.Values.Text = values.Text
-		appendRows(column, &values, rows, m.firstRow, len(m.output.Timestamps)-m.firstRow)
+		column.Values.Text = m.merged.Text
+		appendRows(column, &m.merged, rows, m.firstRow, len(m.output.Timestamps)-m.firstRow)
 	}
 	return nil
 }
 
-// mergePieces returns the values of the pieces, of which newer ones overwrite older ones, and their rows relative to the pass.
-// It appends their strings to text.
-func (m *Merger) mergePieces(text []byte, valueCount int) (merged codec.Column, rows codec.Bitmap, err error) {
+// mergePieces sets m.merged to the values of the pieces, of which newer ones overwrite older ones, and returns their rows
+// relative to the pass. It appends their strings to text.
+func (m *Merger) mergePieces(text []byte, valueCount int) (rows codec.Bitmap, err error) {
 	m.interleaver.reset(len(m.output.Timestamps) - m.firstRow)
 	for i := range m.pieces {
 		m.interleaver.addRows(m.pieces[i].rows)
@@ -407,21 +455,37 @@ func (m *Merger) mergePieces(text []byte, valueCount int) (merged codec.Column, 
 			m.pieces[i].column.Prefetch()
 		}
 	}
-	rows, merged = m.interleaver.finishRows()
+	rows, m.merged = m.interleaver.finishRows()
+	merged := &m.merged
 	merged.Text = text
+	if first := &m.pieces[0]; m.repeatsOneString() { // As a quality does in most blocks.
+		repeated := first.column.Encoded
+		repeated.Count = merged.Len()
+		merged.Kinds, merged.Bits = merged.Kinds[:0], merged.Bits[:0]
+		return rows, first.input.loader.DecodeValues(merged, repeated)
+	}
 	for i := range m.pieces {
 		piece := &m.pieces[i]
 		values, err := m.decodePiece(piece)
 		if err != nil {
-			return merged, nil, err
+			return nil, err
 		}
 		bits := values.Bits[piece.start:piece.end]
 		if len(values.Text) > 0 {
-			bits = m.moveStrings(&merged, values, piece)
+			bits = m.moveStrings(merged, values, piece)
 		}
 		m.interleaver.depositValues(piece.rows, values.Kinds[piece.start:piece.end], bits)
 	}
-	return merged, rows, nil
+	return rows, nil
+}
+
+func (m *Merger) repeatsOneString() bool {
+	for i := range m.pieces {
+		if !m.pieces[i].column.Encoded.RepeatsStringOf(m.pieces[0].column.Encoded) {
+			return false
+		}
+	}
+	return true
 }
 
 // decodePiece returns all values of the piece's column. Only a column that another pass needs keeps them.

@@ -1,6 +1,8 @@
 package columnar
 
 import (
+	"slices"
+
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
@@ -158,7 +160,8 @@ func (t *Transposer) transposeNext(block *segment.Block, maxRows int) (isInMatri
 func (t *Transposer) takeRows(block *segment.Block, maxRows int) (entries []Entry, valueBytes int) {
 	block.Reset()
 	entries = t.Rows.Entries[t.nextRow:]
-	timestamps := block.Timestamps
+	timestamps := slices.Grow(block.Timestamps, min(len(entries), maxRows))
+	isMeasured := len(t.Rows.Data) >= maxBlockValueBytes // Otherwise no block reaches that limit, and the mean size of a row serves.
 	for i, entry := range entries {
 		if i == 0 || entries[i-1].Timestamp != entry.Timestamp {
 			if len(timestamps) == maxRows || valueBytes >= maxBlockValueBytes || isLongBlock(timestamps) {
@@ -167,7 +170,12 @@ func (t *Transposer) takeRows(block *segment.Block, maxRows int) (entries []Entr
 			}
 			timestamps = append(timestamps, entry.Timestamp)
 		}
-		valueBytes += len(t.Rows.readRow(entry)) - row.HeaderBytes
+		if isMeasured {
+			valueBytes += len(t.Rows.readRow(entry)) - row.HeaderBytes
+		}
+	}
+	if !isMeasured {
+		valueBytes = (len(t.Rows.Data)/len(t.Rows.Entries) - row.HeaderBytes) * len(entries)
 	}
 	block.Timestamps = timestamps
 	t.nextRow += len(entries)
