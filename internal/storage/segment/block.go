@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -237,5 +238,5 @@ func (b *Block) SumCapacity() (total int) {
 	for _, column := range b.Columns[:cap(b.Columns)] {
 		total += cap(column.Values.Kinds) + 8*cap(column.Values.Bits) + cap(column.Values.Text) + 2*cap(column.Sparse)
 	}
-	return total + 8*cap(b.Timestamps) + 2*cap(b.positions)
+	return total + int(unsafe.Sizeof(Column{}))*cap(b.Columns) + 8*cap(b.Timestamps) + 2*cap(b.positions)
 }

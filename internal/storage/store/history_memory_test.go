@@ -2,8 +2,10 @@ package store
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -134,4 +136,18 @@ func TestDeletionsKeepOnlyTheMarkersThatNameATurbineLast(t *testing.T) {
 			t.Errorf("%s: %d markers name %d turbines, expected 3 and 30", name, markerCount, len(isListed))
 		}
 	}
+}
+
+func TestIdleFlushWorkspaceRetainsNoDroppedCatalog(t *testing.T) {
+	t.Parallel()
+	replica := openReplica(t, memfs.New(), SharedOptions{})
+	replica.writeFields([]string{"t0"}, "power", "temporary")
+	previous := weak.Make(replica.Catalog())
+	replica.deleteSeries(t, "temporary", row.AllTime)
+	requireNoError(t, replica.flushAll())
+	runtime.GC()
+	if previous.Value() != nil {
+		t.Fatal("the catalog from before the deletion is reachable after the flush, expected it to be freed")
+	}
+	runtime.KeepAlive(replica)
 }

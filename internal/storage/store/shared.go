@@ -87,6 +87,8 @@ var readers = sync.Pool{New: func() any { return new(Reader) }}
 type workspacePool[Workspace any] struct {
 	mutex sync.Mutex
 	idle  []*Workspace
+	// limitBytes is the greatest size of an idle workspace.
+	limitBytes int
 }
 
 const (
@@ -106,11 +108,11 @@ func (p *workspacePool[Workspace]) Get() *Workspace {
 	return workspace
 }
 
-// Put keeps a workspace for reuse, unless irregular data has made its buffers larger than maxIdleBytes.
+// Put keeps a workspace for reuse, unless irregular data has made its buffers larger than limitBytes.
 func (p *workspacePool[Workspace]) Put(workspace *Workspace, bufferBytes int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.idle) < maxIdleWorkspaces && bufferBytes <= maxIdleBytes {
+	if len(p.idle) < maxIdleWorkspaces && bufferBytes <= p.limitBytes {
 		p.idle = append(p.idle, workspace)
 	}
 }
@@ -142,6 +144,9 @@ func NewShared(options SharedOptions) *Shared {
 		cache:         segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, DefaultMaxOpenFiles)),
 		windowOptions: window.NewOptions(options.Memory, options.Now),
 	}
+	// No class is charged for idle workspaces, so on a small node they must be small.
+	idleBytes := int(min(maxIdleBytes, options.Memory.LimitBytes(memory.Maintenance)/2))
+	shared.flushWorkspaces.limitBytes, shared.mergeWorkspaces.limitBytes = idleBytes, idleBytes
 	shared.recent = dedup.NewRecentTable(options.Now, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)
 	return shared
 }

@@ -134,6 +134,7 @@ func (v *View) FindDeletions(source row.SourceID) columnar.DeletionTest {
 	var tombstones []Tombstone
 	for _, tombstone := range v.Tombstones {
 		if tombstone.HasSource(source) {
+			tombstone.PreviousCatalog = nil // Pooled workspaces and readers keep the result.
 			tombstones = append(tombstones, tombstone)
 		}
 	}
