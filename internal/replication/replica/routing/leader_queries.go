@@ -15,78 +15,108 @@ const (
 	// The interval doubles with each query that finds no leader, up to one tick for each nodesPerQueryTick nodes.
 	// That bounds what the replicas of one shard receive when all nodes ask them.
 	nodesPerQueryTick = 10
-	// Repeated queries may start queryFramesPerTick frames on average, and queryBurstFrames at once.
+	// Queries may start queryFramesPerTick frames on average, and queryBurstFrames at once.
 	queryFramesPerTick = 6
 	queryBurstFrames   = 48
+	// An overload makes the leaders answer late. That delay divides the budget and lengthens the intervals, so the queries thin out
+	// instead of multiplying. A failed leader answers nothing, so it slows no search. The delay fades within answerDelayFadeTicks.
+	maxAnswerDelayTicks  = 40
+	answerDelayFadeTicks = 200
+)
+
+// queryPurpose orders the leader queries that wait for the budget. A lower value is sent first.
+type queryPurpose uint8
+
+const (
+	queryForWrite queryPurpose = iota
+	queryForRead
+	queryPurposeCount
 )
 
 // queryQueue holds the shards whose leader queries wait for the node's frame budget, oldest first.
 type queryQueue struct {
-	waiting []queuedQuery
+	waiting [queryPurposeCount][]queuedQuery
 	// spentFrames is the part of queryBurstFrames that later ticks have yet to restore.
-	spentFrames int
+	spentFrames float64
+	// answerDelayTicks is the moving average of the time that an unchanged leader has taken to answer.
+	answerDelayTicks float64
 }
 
 type queuedQuery struct {
 	shard topology.ShardID
 	// confirmation is the route's value when the query was queued. A later answer cancels the query.
-	confirmation uint64
+	confirmation     uint64
+	isAnswerRequired bool
 }
 
-// queryLeader asks who leads shard. With isAnswerRequired, no request proceeds without the answer, so
-// the first query goes to the most likely leader at once. Any other asks all replicas, within the budget.
-func (r *Router) queryLeader(shard topology.ShardID, cached *route, isAnswerRequired bool) {
-	if r.now < cached.nextQueryTick || cached.isQueryQueued {
+// queryLeader asks who leads shard. isAnswerRequired means that no request proceeds without the answer.
+// Only the first query after the loss of a leader, or since the start, is sent outside the budget.
+func (r *Router) queryLeader(shard topology.ShardID, cached *route, purpose queryPurpose, isAnswerRequired bool) {
+	if r.now < cached.nextQueryTick || cached.isQueryQueued[purpose] {
 		return
 	}
-	nodes := r.placement[shard]
-	_, hasReplica := r.options.FindLocalReplica(shard)
-	switch {
-	case hasReplica: // These nodes exchange heartbeats anyway.
-		cached.queryIntervalTicks = 0
-		r.askReplicas(shard, cached)
-	case isAnswerRequired && !cached.isQueryUnanswered && len(nodes) > 0:
-		cached.nextQueryTick = r.now + retryTicks
-		cached.isQueryUnanswered = true
-		r.options.Outbox.AddLeaderQuery(cmp.Or(cached.Leader, nodes[0]), shard)
-	default:
-		cached.isQueryQueued = true
-		r.queries.waiting = append(r.queries.waiting, queuedQuery{shard, cached.confirmation})
-		r.sendQueuedQueries()
+	query := queuedQuery{shard, cached.confirmation, isAnswerRequired}
+	if cached.Leader == 0 && !cached.isQueryUnanswered {
+		r.sendQuery(query, cached)
+		return
 	}
+	cached.isQueryQueued[purpose] = true
+	r.queries.waiting[purpose] = append(r.queries.waiting[purpose], query)
+	r.sendQueuedQueries()
 }
 
 func (r *Router) tickLeaderQueries() {
-	r.queries.spentFrames = max(0, r.queries.spentFrames-queryFramesPerTick)
+	queries := &r.queries
+	queries.answerDelayTicks -= queries.answerDelayTicks / answerDelayFadeTicks
+	queries.spentFrames = max(0, queries.spentFrames-queryFramesPerTick/max(1, queries.answerDelayTicks))
 	r.sendQueuedQueries()
+}
+
+// recordAnswerDelay notes that the known leader of cached has confirmed its term.
+func (r *Router) recordAnswerDelay(cached *route) {
+	if cached.isQueryUnanswered {
+		r.queries.answerDelayTicks += (float64(min(r.now-cached.firstQueryTick, maxAnswerDelayTicks)) - r.queries.answerDelayTicks) / 8
+	}
 }
 
 func (r *Router) sendQueuedQueries() {
 	queries := &r.queries
 	outbox := r.options.Outbox
-	for len(queries.waiting) > 0 && queries.spentFrames < queryBurstFrames {
-		query := queries.waiting[0]
-		queries.waiting = queries.waiting[1:]
-		cached := r.findRoute(query.shard)
-		cached.isQueryQueued = false
-		if cached.confirmation == query.confirmation {
-			frameCount := outbox.QueuedCount()
-			r.askReplicas(query.shard, cached)
-			queries.spentFrames += outbox.QueuedCount() - frameCount
+	for purpose := range queryPurposeCount {
+		for waiting := &queries.waiting[purpose]; len(*waiting) > 0 && queries.spentFrames < queryBurstFrames; *waiting = (*waiting)[1:] {
+			query := (*waiting)[0]
+			cached := r.findRoute(query.shard)
+			cached.isQueryQueued[purpose] = false
+			if cached.confirmation == query.confirmation && r.now >= cached.nextQueryTick {
+				frameCount := outbox.QueuedCount()
+				r.sendQuery(query, cached)
+				queries.spentFrames += float64(outbox.QueuedCount() - frameCount)
+			}
 		}
 	}
 }
 
-// askReplicas queues a leader query for each replica of shard, and for its last known leader.
-func (r *Router) askReplicas(shard topology.ShardID, cached *route) {
+// sendQuery asks only the most likely leader if that can suffice, and otherwise each replica and the last known leader.
+func (r *Router) sendQuery(query queuedQuery, cached *route) {
+	nodes := r.placement[query.shard]
+	_, hasReplica := r.options.FindLocalReplica(query.shard) // Those nodes exchange heartbeats, whose frames a query can share.
+	isFirst := !cached.isQueryUnanswered
+	if isFirst {
+		cached.isQueryUnanswered = true
+		cached.firstQueryTick = r.now
+	}
+	minIntervalTicks := uint64(2 * r.queries.answerDelayTicks)
+	if isFirst && query.isAnswerRequired && !hasReplica && len(nodes) > 0 {
+		cached.nextQueryTick = r.now + max(retryTicks, minIntervalTicks)
+		r.options.Outbox.AddLeaderQuery(cmp.Or(cached.Leader, nodes[0]), query.shard)
+		return
+	}
 	cached.queryIntervalTicks = max(leaderQueryTicks, min(2*cached.queryIntervalTicks, uint64(r.nodeCount/nodesPerQueryTick)))
-	cached.nextQueryTick = r.now + cached.queryIntervalTicks
-	cached.isQueryUnanswered = true
-	nodes := r.placement[shard]
+	cached.nextQueryTick = r.now + max(cached.queryIntervalTicks, minIntervalTicks)
 	for _, node := range nodes {
-		r.options.Outbox.AddLeaderQuery(node, shard)
+		r.options.Outbox.AddLeaderQuery(node, query.shard)
 	}
 	if cached.Leader != 0 && !slices.Contains(nodes, cached.Leader) {
-		r.options.Outbox.AddLeaderQuery(cached.Leader, shard)
+		r.options.Outbox.AddLeaderQuery(cached.Leader, query.shard)
 	}
 }

@@ -76,7 +76,7 @@ func (r *Router) dispatch(p *proposal) {
 	write := p.write
 	isLeaderUnknown := route.Leader == 0 || route.Term < p.part.Term
 	if isLeaderUnknown || r.suspectsLeader(p) {
-		r.queryLeader(p.part.Shard, route, isLeaderUnknown)
+		r.queryLeader(p.part.Shard, route, queryForWrite, isLeaderUnknown)
 	}
 	switch {
 	case isLeaderUnknown:

@@ -16,8 +16,10 @@ type route struct {
 	// Before trustTick, that answer is too recent for a slow write to suspect the leader.
 	trustTick                         uint64
 	nextQueryTick, queryIntervalTicks uint64
-	// isQueryUnanswered means that no answer has followed the last query; isQueryQueued that the next one waits for the budget.
-	isQueryUnanswered, isQueryQueued bool
+	// isQueryUnanswered means that no answer has followed the query of firstQueryTick; isQueryQueued that the next one waits for the budget.
+	isQueryUnanswered bool
+	firstQueryTick    uint64
+	isQueryQueued     [queryPurposeCount]bool
 	// answerTick is when the shard last committed a command, or refused one for its content. That ends isStalled.
 	answerTick uint64
 	isStalled  bool
@@ -42,6 +44,8 @@ func (r *Router) UpdateRoute(shard topology.ShardID, reported frame.Route, isFro
 	if reported.Leader != cached.Leader || reported.Term != cached.Term {
 		r.needsScan = true
 		r.hasLeaderChanged = true
+	} else {
+		r.recordAnswerDelay(cached)
 	}
 	if consensus.AreOfOneHistory(reported.Term, cached.Term) {
 		reported.Commit = max(reported.Commit, cached.Commit)
@@ -84,6 +88,6 @@ func (r *Router) FindLeader(shard topology.ShardID, since uint64) topology.NodeI
 	if cached.Leader != 0 && cached.confirmation > since {
 		return cached.Leader
 	}
-	r.queryLeader(shard, cached, true)
+	r.queryLeader(shard, cached, queryForRead, true)
 	return 0
 }
