@@ -29,24 +29,35 @@ type load struct {
 
 const loadDuration = 20 * time.Second
 
-func (l *load) serveRequest(q *Queue, end time.Time) {
+// testNode is a queue for one core, with the limit on queries in flight that package resources defines.
+type testNode struct {
+	*Queue
+	queries *Resource
+}
+
+func newTestNode() *testNode {
+	q := NewQueue(1)
+	return &testNode{q, q.NewResource(Options{
+		Limit: 128, Lease: 200 * time.Millisecond, MaxDelay: 2 * time.Second, OverloadDelay: 50 * time.Millisecond, IsAdaptive: true, IsPaced: true,
+		HasRoom: func(Priority) bool {
+			_, waiterCount := q.Cores.CountSlots(Dashboard)
+			return waiterCount <= 4
+		},
+	})}
+}
+
+func (l *load) serveRequest(q *testNode, end time.Time) {
 	start := time.Now()
-	var slot Slot
-	var account Account
-	var ticket Slot
+	var slot, querySlot Slot
+	ticket := Ticket{Priority: l.priority}
 	var err error
-	switch l.priority {
-	case Dashboard:
-		ticket.MayBlock = true
-		err = q.Admit(Query)
-		if err == nil {
-			err = q.Acquire(context.Background(), &ticket, new(Account), Query, start.Add(2*time.Second))
-		}
-	default:
-		err = q.Admit(l.priority)
+	if l.priority == Dashboard {
+		err = q.queries.Admit(context.Background(), &Ticket{Priority: Dashboard}, &querySlot)
+	} else if q.Cores.Refuses(l.priority) {
+		err = ErrOverloaded
 	}
 	for index := 0; index < l.sliceCount && err == nil; index++ {
-		err = q.Acquire(context.Background(), &slot, &account, l.priority, time.Time{})
+		err = q.Cores.Acquire(context.Background(), &ticket, &slot, time.Time{})
 		time.Sleep(cmp.Or(l.sliceDuration, time.Millisecond))
 		slot.Release()
 	}
@@ -57,9 +68,9 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 		l.afterSlices()
 		time.Sleep(offset)
 	}
-	ticket.Release()
+	querySlot.Release()
 	if err == nil && l.priority == LiveWrite {
-		q.RecordLiveWrite(&account, time.Since(start))
+		q.RecordLiveWrite(time.Since(start), 0)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -73,7 +84,7 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 // offerLoads runs loads against one core, and sorts their latencies.
 func offerLoads(t *testing.T, loads ...*load) {
 	synctest.Test(t, func(t *testing.T) {
-		q := NewQueue(1)
+		q := newTestNode()
 		end := time.Now().Add(loadDuration)
 		var requests sync.WaitGroup
 		for index, current := range loads {
@@ -86,7 +97,7 @@ func offerLoads(t *testing.T, loads ...*load) {
 			})
 		}
 		requests.Wait()
-		requireIdle(t, q)
+		requireIdle(t, q.Queue)
 	})
 	for _, current := range loads {
 		slices.Sort(current.latencies)
@@ -95,15 +106,17 @@ func offerLoads(t *testing.T, loads ...*load) {
 
 func requireIdle(t *testing.T, q *Queue) {
 	t.Helper()
-	for priority := range priorityCount {
-		if heldCount, waiterCount := q.CountSlots(priority); heldCount != 0 || waiterCount != 0 {
-			t.Errorf("an idle queue has %d holders and %d waiters of priority %s", heldCount, waiterCount, priority)
-		}
-	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.overdueCount != 0 || len(q.classes[Dashboard].leases) != 0 {
-		t.Errorf("an idle queue has %d overdue slots and %d leases", q.overdueCount, len(q.classes[Dashboard].leases))
+	for _, resource := range q.resources {
+		for priority := range priorityCount {
+			if heldCount, waiterCount := resource.CountSlots(priority); heldCount != 0 || waiterCount != 0 || resource.LoadHeldBytes(priority) != 0 {
+				t.Errorf("an idle queue has %d holders of %d bytes and %d waiters of priority %s", heldCount, resource.LoadHeldBytes(priority), waiterCount, priority)
+			}
+		}
+	}
+	if q.overdueCount != 0 {
+		t.Errorf("an idle queue has %d overdue slots", q.overdueCount)
 	}
 }
 
@@ -142,7 +155,7 @@ func TestOfferingMoreDoesNotLowerGoodput(t *testing.T) {
 
 func TestNoPriorityStarves(t *testing.T) {
 	var loads []*load
-	for priority := range Evaluation {
+	for priority := range priorityCount {
 		loads = append(loads, &load{priority: priority, requestsPerSecond: 2000, sliceCount: 1})
 	}
 	offerLoads(t, loads...)
@@ -165,14 +178,14 @@ func TestClosedGateHoldsRequestsUntilTheirDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := NewQueue(1)
 		var isOpen atomic.Bool
-		q.SetGate(LiveWrite, isOpen.Load)
+		gate := q.NewResource(Options{HasRoom: func(Priority) bool { return isOpen.Load() }})
 		var slot Slot
-		err := q.Acquire(t.Context(), &slot, new(Account), LiveWrite, time.Now().Add(time.Second))
-		if !errors.Is(err, ErrOverloaded) || slot.IsHeld() || !q.IsShedding(LiveWrite) {
+		err := gate.Acquire(t.Context(), new(Ticket), &slot, time.Now().Add(time.Second))
+		if !errors.Is(err, ErrOverloaded) || slot.IsHeld() || !gate.IsShedding(LiveWrite) {
 			t.Errorf("Acquire at a closed gate returned %v, expected ErrOverloaded and shedding", err)
 		}
 		time.AfterFunc(time.Second, func() { isOpen.Store(true) })
-		if err := q.Acquire(t.Context(), &slot, new(Account), LiveWrite, time.Now().Add(2*time.Second)); err != nil {
+		if err := gate.Acquire(t.Context(), new(Ticket), &slot, time.Now().Add(2*time.Second)); err != nil {
 			t.Errorf("Acquire at a gate that opens returned %v", err)
 		}
 		slot.Release()
@@ -190,7 +203,7 @@ func TestOnlyBlockedHoldersLoseTheirSlotsWithoutLimit(t *testing.T) {
 			acquiredCount := 0
 			for index := range slots {
 				slots[index].MayBlock = mayBlock
-				if q.Acquire(ctx, &slots[index], new(Account), Dashboard, time.Time{}) == nil {
+				if q.Cores.Acquire(ctx, &Ticket{Priority: Dashboard}, &slots[index], time.Time{}) == nil {
 					acquiredCount++
 				}
 			}
@@ -208,10 +221,10 @@ func TestOnlyBlockedHoldersLoseTheirSlotsWithoutLimit(t *testing.T) {
 func BenchmarkUncontendedSlice(b *testing.B) {
 	q := NewQueue(4)
 	var slot Slot
-	var account Account
+	ticket := Ticket{Priority: Dashboard}
 	b.ReportAllocs()
 	for b.Loop() {
-		_ = q.Acquire(context.Background(), &slot, &account, Dashboard, time.Time{})
+		_ = q.Cores.Acquire(context.Background(), &ticket, &slot, time.Time{})
 		slot.Release()
 	}
 }
@@ -305,13 +318,13 @@ func TestJobYieldsToQueriesAndKeepsItsGuarantee(t *testing.T) {
 		for range 4 {
 			queries.Go(func() {
 				var slot Slot
-				for ctx.Err() == nil && q.Acquire(ctx, &slot, new(Account), Dashboard, time.Time{}) == nil {
+				for ctx.Err() == nil && q.Cores.Acquire(ctx, &Ticket{Priority: Dashboard}, &slot, time.Time{}) == nil {
 					time.Sleep(time.Millisecond)
 					slot.Release()
 				}
 			})
 		}
-		jobCtx, endJob := q.BeginJob(ctx)
+		jobCtx, endJob := q.BeginJob(ctx, Maintenance)
 		stepCount := 0
 		for ; Yield(jobCtx) == nil; stepCount++ {
 			time.Sleep(time.Millisecond)
@@ -325,30 +338,10 @@ func TestJobYieldsToQueriesAndKeepsItsGuarantee(t *testing.T) {
 	})
 }
 
-func TestWriteRefusalsAreHeldOnlyWhileMostWritesAreSlow(t *testing.T) {
-	for slowInterval, expectedDelay := range map[int]time.Duration{4: 0, 1: maxRefusalDelay} {
-		synctest.Test(t, func(t *testing.T) {
-			q := NewQueue(1)
-			for index := range 100 {
-				var account Account
-				if index%slowInterval != 0 {
-					account.waited = 800 * time.Millisecond
-				}
-				q.RecordLiveWrite(&account, time.Second)
-			}
-			start := time.Now()
-			q.PaceWriteRefusal(start)
-			if delay := time.Since(start); delay != expectedDelay {
-				t.Errorf("with one slow write in %d, a refusal took %v, expected %v", slowInterval, delay, expectedDelay)
-			}
-		})
-	}
-}
-
 func TestOnlyALongStandingQueueIsShed(t *testing.T) {
 	for clientCount, isShed := range map[int]bool{200: false, 1000: true} {
 		synctest.Test(t, func(t *testing.T) {
-			q := NewQueue(1)
+			q := newTestNode()
 			queries := &load{priority: Dashboard, sliceCount: 1}
 			end := time.Now().Add(5 * time.Second)
 			var clients sync.WaitGroup
@@ -369,7 +362,7 @@ func TestOnlyALongStandingQueueIsShed(t *testing.T) {
 
 func TestBusyCoresKeepFewQueriesInFlightAfterASlowStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := NewQueue(1)
+		q := newTestNode()
 		start := time.Now()
 		end := start.Add(5 * time.Second)
 		queries := &load{priority: Dashboard, sliceCount: 1, afterSlices: func() { time.Sleep(max(time.Millisecond, time.Second-time.Since(start))) }}
@@ -377,39 +370,57 @@ func TestBusyCoresKeepFewQueriesInFlightAfterASlowStart(t *testing.T) {
 		for ; time.Now().Before(end); time.Sleep(200 * time.Microsecond) {
 			requests.Go(func() { queries.serveRequest(q, end) })
 		}
-		if limit := q.SlotCount(Query); limit > 2*busyQueriesPerCore {
-			t.Errorf("the limit is %d, expected about %d", limit, busyQueriesPerCore)
+		if heldCount, _ := q.queries.CountSlots(Dashboard); heldCount > 16 {
+			t.Errorf("%d queries are in flight, expected at most 16", heldCount)
 		}
 		requests.Wait()
 	})
 }
 
-func TestRefusalsOfWritesKeepPaceWithStartedWrites(t *testing.T) {
+// A node with a small share of a machine has one query in flight at most, so only the pauses between them can protect its writes.
+func TestWritesKeepTheirGoodputIfOneQueryInFlightIsTooMany(t *testing.T) {
+	var machine bottleneck
+	writes := &load{priority: LiveWrite, requestsPerSecond: 20, afterSlices: machine.newUse(25*time.Millisecond, 0)}
+	// The cost of a query lingers after its answer, as its traffic does on a network or its work on other nodes.
+	queries := &load{priority: Dashboard, requestsPerSecond: 20, afterSlices: func() {
+		machine.newUse(60*time.Millisecond, -time.Hour)()
+		time.Sleep(60 * time.Millisecond)
+	}}
+	offerLoads(t, writes, queries)
+	if writes.findPercentile(90) > time.Second || len(queries.latencies) < 40 {
+		t.Errorf("the writes have a p90 of %v beside %d queries, expected at most 1 s and at least 40", writes.findPercentile(90), len(queries.latencies))
+	}
+}
+
+func TestResourceServesByPriorityAndThenByArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := NewQueue(1)
-		var answeredCount atomic.Int64
-		var refusals sync.WaitGroup
-		start := time.Now()
-		for range 2 * refusalBurstPerCore {
-			refusals.Go(func() {
-				q.PaceWriteRefusal(start)
-				answeredCount.Add(1)
-			})
+		var freeCount atomic.Int64
+		var resource *Resource
+		resource = q.NewResource(Options{HasRoom: func(Priority) bool {
+			return resource.LoadHeldBytes(LiveWrite)+resource.LoadHeldBytes(Scan) < freeCount.Load()
+		}})
+		slots := [4]Slot{{SizeBytes: 1}, {SizeBytes: 1}, {SizeBytes: 1}, {SizeBytes: 1}}
+		granted := make(chan int, len(slots))
+		for index, priority := range []Priority{Scan, Scan, LiveWrite, LiveWrite} {
+			go func() {
+				if resource.Acquire(t.Context(), &Ticket{Priority: priority}, &slots[index], time.Time{}) == nil {
+					granted <- index
+				}
+			}()
+			time.Sleep(time.Millisecond)
 		}
-		for writeCount := range 3 {
-			synctest.Wait()
-			if actual, expected := int(answeredCount.Load()), refusalBurstPerCore+writeCount*refusalsPerWrite; actual != expected {
-				t.Errorf("%d refusals were answered after %d writes, expected %d", actual, writeCount, expected)
+		for _, expected := range []int{2, 3, 0, 1} {
+			freeCount.Add(1)
+			start := time.Now()
+			q.Wake()
+			if actual := <-granted; actual != expected || time.Since(start) != 0 {
+				t.Errorf("request %d got a slot after %v, expected %d at once", actual, time.Since(start), expected)
 			}
-			var slot Slot
-			if err := q.Acquire(t.Context(), &slot, new(Account), LiveWrite, time.Time{}); err != nil {
-				t.Fatal(err)
-			}
-			slot.Release()
 		}
-		refusals.Wait()
-		if elapsed := time.Since(start); elapsed != maxRefusalDelay {
-			t.Errorf("the last refusal took %v, expected %v", elapsed, maxRefusalDelay)
+		for index := range slots {
+			slots[index].Release()
 		}
+		requireIdle(t, q)
 	})
 }

@@ -17,27 +17,40 @@ const (
 	backfillAge = 5 * time.Minute
 	// minCommitTime is the part of a request's timeout that it does not spend in a queue. It suffices for an election.
 	minCommitTime = 2 * time.Second
-	// minQueueTime is how long a request may wait in a queue even after a slow upload.
+	// minQueueTime is how long a request may wait for the write window even after a slow upload.
 	minQueueTime = 250 * time.Millisecond
+	// maxQueueDelay and overloadQueueDelay are the MaxDelay and the OverloadDelay of the write window and of each shard.
+	maxQueueDelay      = requestTimeout - minCommitTime
+	overloadQueueDelay = 30 * time.Millisecond
+	// Until its rows are submitted, a request counts in the write window with half of its body, up to one of preparedShareDivisor
+	// parts of the window and for preparedLease at most. So a few large requests do not keep out the others.
+	preparedShareDivisor = 4
+	preparedLease        = 500 * time.Millisecond
+	// minAbandonedDelay is the queueing delay from which a request is worth the system call that tells whether its client still waits.
+	minAbandonedDelay = 100 * time.Millisecond
 )
 
-// flowControl connects writes to the node's admission queue and memory budget. The queue's
-// gates close while too many bytes wait for their commit. journal/overload.md has the measurements.
+// flowControl connects writes to the node's admission queue and memory budget. A request waits once, for the write window,
+// before any work on its body. From then on it goes ahead of new ones. journal/one-queue.md has the measurements.
 type flowControl struct {
 	engine Engine
 	// loadStalls is the engine's, if it is a stallReporter.
 	loadStalls func() replica.Stalls
 	queue      *admission.Queue
-	memory     *memory.Budget
+	// window has a slot for each live write until its submission, and for each backfill request during its submission.
+	window *admission.Resource
+	memory *memory.Budget
 	// limitBytes is that of memory.Writes. Backfill and requests that wait for a shard share half of it.
 	limitBytes       int64
 	lowPriorityBytes atomic.Int64
+	batchDelay       time.Duration
 	writeWindow      *writeWindow
 	shards           []shardLoad // By shard ID.
 	failedShardCount atomic.Int64
 	meanBodyBytes    atomic.Int64 // A moving average.
-	// backfillWriteCount is the number of backfill requests in the engine.
-	backfillWriteCount atomic.Int64
+	// refusalPermits holds one element for each refusal that may be answered at once.
+	refusalPermits      chan struct{}
+	waitingRefusalCount atomic.Int64
 }
 
 // stallReporter is an Engine that knows which shards answer no write, as engine.Engine does.
@@ -47,25 +60,33 @@ func newFlowControl(config Config) *flowControl {
 	f := &flowControl{
 		engine: config.Engine, queue: config.Queue, memory: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Writes),
 		writeWindow: newWriteWindow(config.Queue.CoreCount()), shards: make([]shardLoad, config.ShardCount),
+		batchDelay: config.BatchDelay, refusalPermits: make(chan struct{}, refusalBurstPerCore*config.Queue.CoreCount()),
 	}
 	f.loadStalls = func() replica.Stalls { return replica.Stalls{} }
 	if reporter, isReporter := config.Engine.(stallReporter); isReporter {
 		f.loadStalls = reporter.LoadStalls
 	}
+	f.window = f.queue.NewResource(admission.Options{HasRoom: f.hasRoomInWindow, Lease: preparedLease, MaxDelay: maxQueueDelay, OverloadDelay: overloadQueueDelay})
 	for index := range f.shards {
-		f.shards[index].firstWaiter = make(chan struct{}, 1)
+		f.shards[index].turn = f.queue.NewResource(admission.Options{
+			HasRoom: func(admission.Priority) bool { return f.hasRoomInShard(topology.ShardID(index)) },
+			Limit:   1, MaxDelay: maxQueueDelay, OverloadDelay: overloadQueueDelay,
+		})
 	}
-	f.queue.SetGate(admission.LiveWrite, f.hasRoomForLiveWrite)
-	f.queue.SetGate(admission.Backfill, f.hasRoomForBackfill)
+	f.addRefusalPermits(cap(f.refusalPermits))
 	return f
 }
 
-// hasRoomForLiveWrite counts each shard only up to its share of the write window, so that a few slow shards cannot fill it.
+// hasRoomInWindow counts each shard only up to its share of the write window, so that a few slow shards cannot fill it.
 // Stalled shards, however many, have a write window of their own: see hasRoomInShard.
-func (f *flowControl) hasRoomForLiveWrite() bool {
+func (f *flowControl) hasRoomInWindow(priority admission.Priority) bool {
 	stalls := f.loadStalls()
 	pendingBytes := f.engine.PendingWriteBytes() - stalls.PendingBytes
-	windowBytes := f.writeWindow.sizeBytes.Load()
+	heldBytes := f.window.LoadHeldBytes(priority)
+	if priority == admission.Backfill { // One request at a time proceeds in any case, so that live writes cannot starve backfill.
+		return heldBytes == 0 || max(pendingBytes, heldBytes) < f.writeWindow.backfillBytes.Load()
+	}
+	windowBytes := f.writeWindow.sizeBytes.Load() - heldBytes
 	shareBytes := f.computeShardShare()
 	for index := 0; pendingBytes >= windowBytes && index < len(f.shards); index++ {
 		if !stalls.Includes(topology.ShardID(index)) {
@@ -75,31 +96,40 @@ func (f *flowControl) hasRoomForLiveWrite() bool {
 	return pendingBytes < windowBytes
 }
 
-// hasRoomForBackfill lets one backfill request at a time proceed in any case, so that live writes cannot starve it.
-func (f *flowControl) hasRoomForBackfill() bool {
-	return f.backfillWriteCount.Load() == 0 || f.engine.PendingWriteBytes()-f.loadStalls().PendingBytes < f.writeWindow.backfillBytes.Load()
-}
-
 func rejectRequest(cause error) *Error {
 	return newError(Rejected, "%v; nothing was stored, send the batch again", cause)
 }
 
-// findQueueDeadline returns when the request stops waiting in a queue that it enters at now.
-func (r *reservation) findQueueDeadline(now time.Time) time.Time {
+// enterWindow waits until the write window has room for a request whose body has bodyBytes.
+func (r *reservation) enterWindow(bodyBytes int) error {
+	now := time.Now()
 	remaining := r.deadline.Sub(now)
-	return now.Add(max(remaining-minCommitTime, min(minQueueTime, remaining/2)))
+	r.windowSlot.SizeBytes = min(int64(bodyBytes/2), r.flow.writeWindow.sizeBytes.Load()/preparedShareDivisor)
+	return r.acquire(r.flow.window, &r.windowSlot, now.Add(max(remaining-minCommitTime, min(minQueueTime, remaining/2))))
+}
+
+// findStepDeadline returns when a request on which work has begun stops waiting for anything but its commit.
+// It waits for longer than a new one, because a refusal would waste that work.
+func (r *reservation) findStepDeadline() time.Time {
+	return r.deadline.Add(-min(minCommitTime, time.Until(r.deadline)/2))
+}
+
+func (r *reservation) acquire(resource *admission.Resource, slot *admission.Slot, deadline time.Time) error {
+	if err := resource.Acquire(context.Background(), &r.ticket, slot, deadline); err != nil {
+		return rejectRequest(err)
+	}
+	return nil
 }
 
 // acquireSlot waits until the request may compute.
 func (r *reservation) acquireSlot() error {
-	priority := admission.LiveWrite
-	if r.isBackfill {
-		priority = admission.Backfill
-	}
-	if err := r.flow.queue.Acquire(context.Background(), &r.slot, &r.account, priority, r.findQueueDeadline(time.Now())); err != nil {
-		return rejectRequest(err)
-	}
-	return nil
+	return r.acquire(r.flow.queue.Cores, &r.slot, r.findStepDeadline())
+}
+
+// releaseSlots precedes a wait for the directory, which may be down while other writes succeed.
+func (r *reservation) releaseSlots() {
+	r.slot.Release()
+	r.windowSlot.Release()
 }
 
 // yieldSlot lets waiting requests compute, so that a large request does not delay small ones.
@@ -109,49 +139,58 @@ func (r *reservation) yieldSlot() error {
 	return r.acquireSlot()
 }
 
+func (r *reservation) isBackfill() bool { return r.ticket.Priority == admission.Backfill }
+
 // setBackfill classifies a request that is being parsed. It refuses backfill that is being shed.
 func (r *reservation) setBackfill(isBackfill bool) error {
-	if isBackfill && !r.isBackfill {
-		if err := r.flow.queue.Admit(admission.Backfill); err != nil {
-			return rejectRequest(err)
-		}
+	if !isBackfill {
+		r.ticket.Priority = admission.LiveWrite
+		return r.setLowPriority(false)
 	}
-	r.isBackfill = isBackfill
-	err := r.setLowPriority(isBackfill)
+	r.windowSlot.Release()
+	if !r.isBackfill() && (r.flow.window.Refuses(admission.Backfill) || r.flow.queue.Cores.Refuses(admission.Backfill)) {
+		return rejectRequest(admission.DescribeRefusal(admission.Backfill.String(), maxQueueDelay))
+	}
+	r.ticket.Priority = admission.Backfill
+	err := r.setLowPriority(true)
 	if err != nil {
-		r.flow.queue.StartShedding(admission.Backfill)
+		r.flow.window.StartShedding(admission.Backfill)
 	}
 	return err
 }
 
-// admitParts releases the request's slot, and waits until parts may be submitted. After a success the caller calls endSubmission.
+// admitParts releases the request's core, and waits until parts may be submitted. After a success the caller calls endSubmission.
 func (r *requestState) admitParts() error {
 	r.slot.Release()
 	if err := r.setBackfill(r.hasOnlyOldReadings()); err != nil {
 		return err
 	}
+	defer r.shardSlot.Release()
 	if err := r.waitForShards(); err != nil {
 		return err
 	}
-	if r.isBackfill {
+	if r.isBackfill() {
+		r.shardSlot.Release()
+		// A request of less than one slice was parsed before its priority was known, so it waits for the pace of backfill here.
 		if err := r.acquireSlot(); err != nil {
 			return err
 		}
-		defer r.slot.Release()
+		r.slot.Release()
+		r.windowSlot.SizeBytes = sumCommandBytes(r.parts)
+		if err := r.acquire(r.flow.window, &r.windowSlot, r.findStepDeadline()); err != nil {
+			return err
+		}
 	}
-	hasFailedShard := r.chargeShards()
 	// A request for a failed shard may wait until its deadline, and must not hold the turn of all backfill.
-	r.holdsBackfillTurn = r.isBackfill && !hasFailedShard
-	if r.holdsBackfillTurn {
-		r.flow.backfillWriteCount.Add(1)
+	if hasFailedShard := r.chargeShards(); hasFailedShard || !r.isBackfill() {
+		r.windowSlot.Release()
 	}
 	return nil
 }
 
 func (r *requestState) endSubmission() {
-	r.hasFinishedInTime = time.Now().Before(r.deadline)
-	if r.holdsBackfillTurn {
-		r.flow.backfillWriteCount.Add(-1)
-	}
+	r.hasFinishedInTime = len(r.parts) > 0 && time.Now().Before(r.deadline)
 	r.releaseShards()
+	r.windowSlot.Release()
+	r.flow.queue.Wake()
 }

@@ -29,7 +29,7 @@ func (r *requestState) checkLimits() error {
 	if len(r.parts) <= 1 && !r.hasOmittedLines { // The write itself is refused as a whole.
 		return nil
 	}
-	r.slot.Release()
+	r.releaseSlots()
 	for remaining := r.parts; len(remaining) > 0; {
 		count := 1
 		for count < len(remaining) && sumCommandBytes(remaining[:count+1]) <= MaxAtomicBytes {
@@ -54,7 +54,7 @@ func (r *requestState) checkParts(parts []replica.Part) error {
 	r.setNameChecksums(checks)
 	setLookupFlags(checks, true)
 	r.attachOmissions(checks)
-	r.writer.config.Engine.Write(checks, r.deadline, r.isBackfill)
+	r.writer.config.Engine.Write(checks, r.deadline, r.isBackfill())
 	detachOmissions(checks)
 	setLookupFlags(checks, false)
 	setLookupFlags(parts, false) // attachOmissions may have copied a command.

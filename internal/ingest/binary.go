@@ -206,7 +206,7 @@ func (r *requestState) checkRoutes(parts []binarywrite.Part) error {
 	}
 	// A command raises its shard's directory epoch, so the client's word is not enough.
 	if slices.ContainsFunc(parts, func(part binarywrite.Part) bool { return sharding.DirectoryEpochOf(part.Epoch) > epoch }) {
-		r.slot.Release()
+		r.releaseSlots()
 		// If the epoch rises, the routes above are of the old one. The client's next attempt then succeeds.
 		refreshed := r.writer.router.RefreshEpoch(r.deadline)
 		if len(routes) == 0 {
@@ -257,7 +257,7 @@ func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
 		if !w.layout.HasDirectory() {
 			return newError(Invalid, "%v", directory.ErrNoDirectory)
 		}
-		r.slot.Release()
+		r.releaseSlots()
 		routes, epoch, err := w.router.ResolveRoutes(decoded.Demands, r.deadline)
 		if err != nil {
 			return newError(Rejected, "a new turbine has no shard yet: %v", err)

@@ -18,7 +18,7 @@ import (
 // yieldBytes is the amount of input that a request decompresses or parses before it yields.
 const yieldBytes = 256 << 10
 
-// classificationBytes is the amount of input after which a request is refused, if it is backfill and that is being shed.
+// classificationBytes is the amount of input after which a request gets its priority, during an overload.
 const classificationBytes = 4 << 10
 
 // A stalled upload must not hold memory for bytes that it only declared. So its buffer starts at
@@ -32,6 +32,9 @@ const (
 
 var errBodySize = newError(TooLarge, "the request body exceeds the limit of %d bytes, before or after decompression", MaxBodyBytes)
 
+// A client that has stopped waiting sends its batch again, so work on this attempt would only be repeated.
+var errAbandoned = newError(Rejected, "the client closed its connection while the request queued; nothing was stored, send the batch again")
+
 // receiveBody returns the decompressed body, with paddingBytes of spare capacity.
 // It sets the deadline, and on success the request holds a slot.
 func (r *reservation) receiveBody(request *Request) ([]byte, error) {
@@ -43,8 +46,8 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	if request.ContentLength > MaxBodyBytes {
 		return nil, errBodySize
 	}
-	if err := r.flow.admitWrite(request.ContentLength); err != nil {
-		return nil, rejectRequest(err)
+	if r.flow.refusesWrite(request.ContentLength) {
+		return nil, ErrQueueFull
 	}
 	expectedBytes := int(max(request.ContentLength, 0))
 	initialBytes := min(expectedBytes, firstUploadBytes)
@@ -60,6 +63,13 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	r.receiveTime = time.Now()
 	elapsed := request.AccessDelay + r.receiveTime.Sub(start)
 	r.deadline = r.receiveTime.Add(requestTimeout - min(elapsed, max(request.AccessDelay, maxUploadDeduction)))
+	if err := r.enterWindow(len(body)); err != nil {
+		return nil, err
+	}
+	if request.IsAbandoned != nil && time.Since(r.receiveTime) >= minAbandonedDelay && request.IsAbandoned() {
+		return nil, errAbandoned
+	}
+	r.flow.recordStartedWrite()
 	if err := r.acquireSlot(); err != nil {
 		return nil, err
 	}

@@ -68,7 +68,7 @@ func (r *requestState) isBatchRecorded() (isRecorded bool, err error) {
 		lookups[index] = replica.Part{Shard: state.Shard, Command: row.AppendBatchHeader(nil, header)}
 	}
 	r.slot.Release()
-	r.writer.config.Engine.Write(lookups, r.deadline, r.isBackfill)
+	r.writer.config.Engine.Write(lookups, r.deadline, r.isBackfill())
 	for index := range lookups {
 		switch lookup := &lookups[index]; lookup.Outcome {
 		case replica.Committed, replica.Omitted:

@@ -67,7 +67,7 @@ func (r *requestState) findRoutes() ([]sharding.Route, sharding.DirectoryEpoch, 
 	if routes, epoch, ok := r.writer.router.FindCachedRoutes(demands); ok {
 		return routes, epoch, nil
 	}
-	r.slot.Release()
+	r.releaseSlots()
 	resolveRoutes := r.writer.router.ResolveRoutesWithoutReserving
 	if r.hasID {
 		resolveRoutes = r.writer.router.ResolveRoutes

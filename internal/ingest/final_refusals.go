@@ -63,7 +63,7 @@ func (r *requestState) retainTurbines() error {
 	if len(r.refusedTurbines) == 0 {
 		return nil
 	}
-	r.slot.Release()
+	r.releaseSlots()
 	if err := r.writer.router.RetainTurbines(r.refusedTurbines, r.deadline); err != nil {
 		return newError(Rejected, "cannot record the refused rows: %v", err)
 	}
@@ -86,7 +86,7 @@ func (r *requestState) retainCanceledTurbines(encodedNames row.Fingerprints) err
 			return newError(Invalid, "turbine name %d is 0, expected at least 1", index)
 		}
 	}
-	r.slot.Release()
+	r.releaseSlots()
 	routes, _, err := r.writer.router.LookUpTurbines(names, r.deadline)
 	if err != nil {
 		return rejectRequest(err)

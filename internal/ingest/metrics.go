@@ -18,6 +18,7 @@ type metrics struct {
 	namedRows     prometheus.Counter
 	lookedUpRows  prometheus.Counter
 	backfill      prometheus.Counter
+	abandoned     prometheus.Counter
 	duration      prometheus.Histogram
 }
 
@@ -41,6 +42,9 @@ func newMetrics(writer *Writer) *metrics {
 		}),
 		backfill: factory.NewCounter(prometheus.CounterOpts{
 			Name: "sensorlog_ingest_backfill_readings_total", Help: "Acknowledged readings of requests that were classed as backfill.",
+		}),
+		abandoned: factory.NewCounter(prometheus.CounterOpts{
+			Name: "sensorlog_ingest_abandoned_requests_total", Help: "Write requests that were not parsed, because their client had disconnected while they queued.",
 		}),
 		duration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "sensorlog_ingest_request_duration_seconds", Help: "Time from the headers of a write request to its answer.",
@@ -66,8 +70,8 @@ func newMetrics(writer *Writer) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sensorlog_ingest_queued_requests", Help: "Write requests that wait for admission.",
 	}, func() float64 {
-		_, liveCount := writer.flow.queue.CountSlots(admission.LiveWrite)
-		_, backfillCount := writer.flow.queue.CountSlots(admission.Backfill)
+		_, liveCount := writer.flow.window.CountSlots(admission.LiveWrite)
+		_, backfillCount := writer.flow.window.CountSlots(admission.Backfill)
 		return float64(liveCount + backfillCount)
 	})
 	return created
@@ -80,7 +84,7 @@ func (m *metrics) countWritten(protocol Protocol, r *requestState) {
 		m.namedRows.Add(float64(len(r.namedHashes) - r.numberedRowCount))
 		m.lookedUpRows.Add(float64(r.numberedRowCount))
 	}
-	if r.isBackfill {
+	if r.isBackfill() {
 		m.backfill.Add(float64(r.readingCount))
 	}
 	for current, count := range r.countByCause {

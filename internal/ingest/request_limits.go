@@ -45,7 +45,7 @@ func (r *requestState) parseRows(body []byte, parse func() error) error {
 
 func (r *requestState) runParser(body []byte, parse func() error) error {
 	r.nextYield = yieldBytes
-	if r.flow.queue.IsShedding(admission.Backfill) {
+	if f := r.flow; f.window.IsShedding(admission.LiveWrite) || f.window.IsShedding(admission.Backfill) || f.queue.Cores.IsShedding(admission.Backfill) {
 		r.nextYield = classificationBytes
 	}
 	if err := r.growStaging(min(len(body)/2, stagingChunkBytes)); err != nil {

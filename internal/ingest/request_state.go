@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
@@ -59,9 +60,8 @@ type requestState struct {
 	hasOmittedLines bool
 	parts           []replica.Part
 	// These are set from admitParts to endSubmission.
-	shardCharges      []shardCharge
-	hasBusyShard      bool // One has more than its share of the write window.
-	holdsBackfillTurn bool // The request counts in flowControl.backfillWriteCount.
+	shardCharges []shardCharge
+	hasBusyShard bool // One has more than its share of the write window.
 
 	// The scratch memory of learnResolutions.
 	resolvedRows    []resolvedRow
@@ -151,7 +151,7 @@ func (r *requestState) renewResources(position int) error {
 		return nil
 	}
 	r.nextYield = position + yieldBytes
-	if err := r.setBackfill(r.hasOnlyOldReadings()); err != nil {
+	if err := r.setBackfill(r.hasOnlyOldReadings() || r.isUncachedInOverload()); err != nil {
 		return err
 	}
 	return r.yieldSlot()
@@ -221,6 +221,12 @@ func (r *requestState) growStaging(size int) error {
 
 func (r *requestState) hasOnlyOldReadings() bool {
 	return r.readingCount > 0 && r.key.MaxTimestamp < time.Now().Add(-backfillAge).UnixNano()
+}
+
+// isUncachedInOverload reports whether the node is refusing live writes, and has not cached most rows so far. Such a request costs several
+// times as much as others, and is usually a retry that its client's own node has refused. So it is parsed with the priority of backfill.
+func (r *requestState) isUncachedInOverload() bool {
+	return 2*len(r.namedHashes) > len(r.records) && r.flow.window.IsShedding(admission.LiveWrite)
 }
 
 // demandBytes is about the memory of one element of requestState.demands, with its route.

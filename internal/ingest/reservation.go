@@ -14,9 +14,10 @@ import (
 
 // reservation is one request's share of the node's cores and memory.
 type reservation struct {
-	flow    *flowControl
-	slot    admission.Slot
-	account admission.Account
+	flow   *flowControl
+	ticket admission.Ticket
+	// The request's slots of a core, of the write window and of shardLoad.turn.
+	slot, windowSlot, shardSlot admission.Slot
 	// receiveTime is when the body had arrived.
 	receiveTime, deadline time.Time
 	buffers               [][]byte
@@ -25,7 +26,6 @@ type reservation struct {
 	minLimitBytes int64
 	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
 	lowPriorityBytes int64
-	isBackfill       bool
 	// hasFinishedInTime means that its parts were submitted, and had their outcomes before the deadline.
 	hasFinishedInTime bool
 }
@@ -41,7 +41,7 @@ func (r *reservation) chargeBytes(size int64) error {
 		return newError(TooLarge, "the request needs more than %d bytes of memory, the limit for one request on this node; send smaller batches", requestLimit)
 	}
 	if err := r.flow.memory.Charge(memory.Writes, size); err != nil {
-		r.flow.queue.StartShedding(admission.LiveWrite)
+		r.flow.window.StartShedding(admission.LiveWrite)
 		return rejectRequest(err)
 	}
 	r.usedBytes += size
@@ -133,12 +133,12 @@ func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
 
 // releaseAll returns every slot, buffer and byte.
 func (r *reservation) releaseAll() {
-	r.slot.Release()
-	if r.hasFinishedInTime && !r.isBackfill { // Writes to a shard without a majority say nothing about the load.
-		r.flow.queue.RecordLiveWrite(&r.account, time.Since(r.receiveTime))
+	r.releaseSlots()
+	if r.hasFinishedInTime && !r.isBackfill() { // Writes to a shard without a majority say nothing about the load.
+		r.flow.queue.RecordLiveWrite(time.Since(r.receiveTime), r.flow.batchDelay)
 	}
 	r.hasFinishedInTime = false
-	r.account = admission.Account{}
+	r.ticket = admission.Ticket{}
 	for len(r.buffers) > 0 {
 		r.freeBuffer(r.buffers[0])
 	}
@@ -148,5 +148,4 @@ func (r *reservation) releaseAll() {
 	}
 	r.usedBytes = 0
 	r.lowPriorityBytes = 0
-	r.isBackfill = false
 }

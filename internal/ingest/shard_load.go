@@ -2,29 +2,20 @@ package ingest
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
 
-const (
-	// shardShareDivisor is the number of slow shards that it takes to fill the write window.
-	shardShareDivisor = 8
-	// shardPollInterval is the time between two checks by the first request that waits for a shard.
-	shardPollInterval = time.Millisecond
-	// maxShedWaiters is the number of requests that wait for a shard that has just refused one.
-	maxShedWaiters = 4
-)
+// shardShareDivisor is the number of slow shards that it takes to fill the write window.
+const shardShareDivisor = 8
 
 // shardLoad limits what this node has in flight to one shard, so that an overloaded or failed shard holds up only its own requests.
 type shardLoad struct {
 	pendingBytes atomic.Int64
-	waiterCount  atomic.Int64
-	// firstWaiter is locked by the request that polls. Blocked senders of a channel are served in order.
-	firstWaiter chan struct{}
-	refusalTime atomic.Pointer[time.Time]
+	// turn is held by a request that has waited for the shard, until pendingBytes includes it.
+	turn *admission.Resource
 	// isFailed means that the last write timed out. Each retry of a batch repeats its other parts too, so it then counts whole.
 	isFailed atomic.Bool
 }
@@ -51,53 +42,24 @@ func (f *flowControl) hasRoomInShard(shard topology.ShardID) bool {
 
 // waitForShards returns once every shard of the request has had room.
 func (r *requestState) waitForShards() error {
-	var deadline time.Time
+	deadline := r.findStepDeadline()
 	for index := range r.parts {
-		shard := r.parts[index].Shard
+		shard, priority := r.parts[index].Shard, r.ticket.Priority
 		load := &r.flow.shards[shard]
-		if r.flow.hasRoomInShard(shard) && load.waiterCount.Load() == 0 {
+		if _, waiterCount := load.turn.CountSlots(priority); waiterCount == 0 && r.flow.hasRoomInShard(shard) {
 			continue
 		}
-		if deadline.IsZero() {
-			deadline = r.findQueueDeadline(time.Now())
-		}
+		r.windowSlot.Release()
+		r.shardSlot.Release()
 		if err := r.setLowPriority(true); err != nil {
 			return err
 		}
-		hasRoom := load.waitForRoom(func() bool { return r.flow.hasRoomInShard(shard) }, deadline)
-		if !hasRoom {
-			load.refusalTime.Store(new(time.Now()))
+		if load.turn.Refuses(priority) || r.acquire(load.turn, &r.shardSlot, deadline) != nil {
 			return newError(Rejected, "shard %d is overloaded or has no majority: %d bytes of earlier writes are in flight; nothing was stored, send the batch again",
 				shard, load.pendingBytes.Load())
 		}
 	}
-	return r.setLowPriority(r.isBackfill)
-}
-
-// waitForRoom admits requests in order of arrival. Their number is unlimited until one
-// reaches its deadline, so a stall or a burst causes no refusal. Then the excess is refused at once.
-func (l *shardLoad) waitForRoom(hasRoom func() bool, deadline time.Time) bool {
-	waiterCount := l.waiterCount.Add(1)
-	defer l.waiterCount.Add(-1)
-	refusalTime := l.refusalTime.Load()
-	if waiterCount > maxShedWaiters && refusalTime != nil && time.Since(*refusalTime) < admission.SheddingDuration {
-		return false
-	}
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case l.firstWaiter <- struct{}{}:
-		defer func() { <-l.firstWaiter }()
-	case <-timer.C:
-		return false
-	}
-	for !hasRoom() {
-		if time.Now().After(deadline) {
-			return false
-		}
-		time.Sleep(shardPollInterval)
-	}
-	return true
+	return r.setLowPriority(r.isBackfill())
 }
 
 // chargeShards adds the request to the load of its shards, until releaseShards.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -17,7 +18,7 @@ import (
 const (
 	// maxLookupBytes bounds the keys in the lookup of one part. Further sources keep their names.
 	maxLookupBytes = 1 << 20
-	// A lookup is optional, so it leaves the request its minCommitTime. With less than minLookupTime to spare it is omitted.
+	// With less than minLookupTime to spare, a lookup is omitted.
 	minLookupTime = 100 * time.Millisecond
 )
 
@@ -36,8 +37,7 @@ type partLookup struct {
 
 // lookUpUncachedSources numbers the named rows of parts whose series exist, if the cache lacks one of their sources.
 func (r *requestState) lookUpUncachedSources() error {
-	deadline := r.deadline.Add(-minCommitTime)
-	if len(r.namedHashes) == 0 || !r.writer.config.Format.Allows(topology.Format6) || time.Until(deadline) < minLookupTime {
+	if len(r.namedHashes) == 0 || !r.writer.config.Format.Allows(topology.Format6) {
 		return nil
 	}
 	var lookups []partLookup
@@ -55,8 +55,17 @@ func (r *requestState) lookUpUncachedSources() error {
 		return nil
 	}
 	r.slot.Release()
-	r.writer.config.Engine.Write(requests, deadline, r.isBackfill)
-	// The window has not counted the rows meanwhile, so the request passes its gate again.
+	if !r.windowSlot.IsHeld() && !r.isBackfill() { // It has waited for the directory.
+		if err := r.enterWindow(int(sumCommandBytes(r.parts))); err != nil {
+			return err
+		}
+	}
+	deadline := r.findLookupDeadline()
+	if time.Until(deadline) < minLookupTime {
+		return r.acquireSlot()
+	}
+	r.writer.config.Engine.Write(requests, deadline, r.isBackfill())
+	isOverloaded := !time.Now().Before(deadline) && r.flow.window.IsShedding(admission.LiveWrite)
 	slotErr := r.acquireSlot()
 	r.beginLearning()
 	for index := range lookups {
@@ -71,7 +80,19 @@ func (r *requestState) lookUpUncachedSources() error {
 			r.putHeader(lookup.part.Command, lookup.state)
 		}
 	}
+	if isOverloaded { // Rows with names would cost several times as much, and probably time out too.
+		return ErrQueueFull
+	}
 	return slotErr
+}
+
+// findLookupDeadline leaves the request its minCommitTime, because a lookup is optional. While
+// writes queue it is not: each request would be too late for one, and its names would make the queue longer.
+func (r *requestState) findLookupDeadline() time.Time {
+	if window := r.flow.window; window.IsShedding(admission.LiveWrite) || window.EstimateDelay(admission.LiveWrite) > minLookupTime {
+		return r.findStepDeadline()
+	}
+	return r.deadline.Add(-minCommitTime)
 }
 
 func (r *requestState) hasUncachedSource(state *destinationState) bool {

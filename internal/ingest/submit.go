@@ -102,7 +102,7 @@ func (r *requestState) submitParts() error {
 // writeParts makes one call of the engine, and reports its outcomes to the write window and the list of failed shards.
 func (r *requestState) writeParts(parts []replica.Part) {
 	write := r.flow.writeWindow.beginWrite(sumCommandBytes(parts), r.hasBusyShard)
-	r.writer.config.Engine.Write(parts, r.deadline, r.isBackfill)
+	r.writer.config.Engine.Write(parts, r.deadline, r.isBackfill())
 	now := time.Now()
 	var committedBytes int64
 	for index := range parts {
@@ -111,7 +111,7 @@ func (r *requestState) writeParts(parts []replica.Part) {
 			committedBytes += int64(len(parts[index].Command))
 		}
 	}
-	r.flow.writeWindow.endWrite(write, now, committedBytes, r.flow.queue.IsShedding(admission.LiveWrite))
+	r.flow.writeWindow.endWrite(write, now, committedBytes, r.flow.window.IsShedding(admission.LiveWrite))
 	r.flow.recordOutcomes(parts, !now.Before(r.deadline))
 }
 

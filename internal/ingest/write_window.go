@@ -18,6 +18,8 @@ const (
 	maxWindowCores        = 8
 	leastLatencyRiseTime  = 20 * time.Second
 	minWindowScale        = 1.0 / 16
+	// Shedding normally brings the commit latency far below congestedLatency. If it does not, the refused bodies themselves fill the network.
+	congestedLatency = 500 * time.Millisecond
 )
 
 // writeWindow sizes the bytes of parts that may wait for their commit. More would not
@@ -42,6 +44,8 @@ type writeWindow struct {
 	leastLatency      time.Duration
 	scale, shardScale float64
 	sample            commitSample
+	// slowShare is the moving share of the commits that took longer than congestedLatency.
+	slowShare float64
 }
 
 type commitSample struct {
@@ -96,6 +100,10 @@ func (w *writeWindow) endWrite(write submission, now time.Time, committedBytes i
 		}
 		latencies.byteSeconds += float64(committedBytes) * latency.Seconds()
 		latencies.sizeBytes += float64(committedBytes)
+		w.slowShare *= 15.0 / 16
+		if latency > congestedLatency {
+			w.slowShare += 1.0 / 16
+		}
 		if otherBytes <= 2*w.minBytes { // The average falls faster than it rises, to forget a cold start.
 			w.unloadedLatency += min((latency-w.unloadedLatency)/2, (latency-w.unloadedLatency)/8)
 		}
@@ -116,6 +124,13 @@ func (w *writeWindow) endWrite(write submission, now time.Time, committedBytes i
 	w.shardScale = sample.busy.adjustScale(w.shardScale, w.computeDelay(windowSlack))
 	w.sample = commitSample{start: now}
 	w.resize()
+}
+
+// isCongested reports whether most recent commits were slow.
+func (w *writeWindow) isCongested() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.slowShare > 0.5 && time.Since(w.sample.start) < maxRefusalDelay
 }
 
 // computeDelay returns the seconds of commits that fill a write window.

@@ -77,6 +77,8 @@ type Config struct {
 	Engine Engine
 	// Queue is the node's. Default: one of its own.
 	Queue *admission.Queue
+	// BatchDelay is how long the Engine may hold a write for a group commit, which is no sign of an overload.
+	BatchDelay time.Duration
 	// Memory is the node's budget, for requests in flight and for the source cache, which needs about 55 bytes and the key per source.
 	Memory *memory.Budget
 	// RetentionFloor returns the oldest timestamp that may be written. Nil accepts all.
@@ -146,6 +148,8 @@ type Request struct {
 	BatchID       string        // The Idempotency-Key; empty for none.
 	Client        string        // The sender's address, for the list of rejected lines.
 	AccessDelay   time.Duration // The time that the check of its token took, which counts against its timeout.
+	// IsAbandoned, unless nil, reports whether the client has disconnected.
+	IsAbandoned func() bool
 	// RefusesPartialWrite means that no line is stored if one is invalid, or exceeds a limit.
 	RefusesPartialWrite bool
 	// IsFromEarlierSpool means that a binary request has binarywrite.EarlierSpoolHeader.
@@ -173,8 +177,10 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(r
 	start := time.Now()
 	err := w.runRequest(protocol, request, write)
 	failure, _ := errors.AsType[*Error](err)
-	if failure != nil && failure.Class == Rejected {
-		w.flow.queue.PaceWriteRefusal(start)
+	if failure == errAbandoned {
+		w.metrics.abandoned.Inc()
+	} else if failure != nil && failure.Class == Rejected && time.Since(start) < maxQueueDelay { // A later refusal has already slowed its client.
+		w.flow.paceRefusal(start)
 	}
 	w.metrics.countRequest(protocol, failure, time.Since(start))
 	return err

@@ -57,11 +57,13 @@ func newTestBudget(limitBytes int64) *memory.Budget {
 func requireNoMemoryHeld(t testing.TB, writer *Writer) {
 	t.Helper()
 	flow := writer.flow
-	liveCount, _ := flow.queue.CountSlots(admission.LiveWrite)
-	backfillCount, _ := flow.queue.CountSlots(admission.Backfill)
-	held := []int64{flow.memory.UsedBytes(memory.Writes), flow.lowPriorityBytes.Load(), int64(liveCount + backfillCount), flow.backfillWriteCount.Load(), 0}
+	liveCount, _ := flow.window.CountSlots(admission.LiveWrite)
+	backfillCount, _ := flow.window.CountSlots(admission.Backfill)
+	coreCount, _ := flow.queue.Cores.CountSlots(admission.LiveWrite)
+	held := []int64{flow.memory.UsedBytes(memory.Writes), flow.lowPriorityBytes.Load(), int64(liveCount + backfillCount + coreCount), flow.window.LoadHeldBytes(admission.Backfill), 0}
 	for index := range flow.shards {
-		held[4] += flow.shards[index].pendingBytes.Load() + flow.shards[index].waiterCount.Load()
+		heldCount, waiterCount := flow.shards[index].turn.CountSlots(admission.LiveWrite)
+		held[4] += flow.shards[index].pendingBytes.Load() + int64(heldCount+waiterCount)
 	}
 	if slices.ContainsFunc(held, func(count int64) bool { return count != 0 }) {
 		t.Fatalf("an idle writer holds bytes, low-priority bytes, slots, backfill turns and shard load: %v", held)

@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
 )
 
 // adviseHugePages asks the kernel to back the next sizeBytes of heap with huge
@@ -37,6 +39,8 @@ const (
 	// The prefaulted range leads the heap by its growth in prefaultLeadIntervals, up to maxPrefaultLeadBytes.
 	prefaultLeadIntervals = 8
 	maxPrefaultLeadBytes  = 128 << 20
+	// A lead that the heap never reaches is wasted time, and a node with few cores has none to spare for it in an overload.
+	maxPrefaultLeadBytesPerCore = 16 << 20
 )
 
 // prefaultHeap populates the page tables ahead of a growing heap, until the end of the range. On a virtual machine
@@ -55,6 +59,7 @@ func prefaultHeap(start, sizeBytes uintptr) {
 		}
 		return total
 	}
+	maxLeadBytes := min(maxPrefaultLeadBytes, uintptr(admission.CountCores())*maxPrefaultLeadBytesPerCore, sizeBytes/32)
 	unchangedCount := 0
 	for peakBytes, offset := readHeapBytes(), uintptr(0); offset+prefaultStepBytes <= sizeBytes; {
 		unchangedCount++
@@ -70,7 +75,7 @@ func prefaultHeap(start, sizeBytes uintptr) {
 		if heapBytes-peakBytes >= prefaultStepBytes/4 {
 			unchangedCount = 0
 		}
-		end := min(heapBytes+min(prefaultLeadIntervals*(heapBytes-peakBytes), maxPrefaultLeadBytes, sizeBytes/32), sizeBytes)
+		end := min(heapBytes+min(prefaultLeadIntervals*(heapBytes-peakBytes), maxLeadBytes), sizeBytes)
 		for peakBytes, offset = heapBytes, max(offset, heapBytes&^(prefaultStepBytes-1)); offset+prefaultStepBytes <= end; offset += prefaultStepBytes {
 			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start+offset, prefaultStepBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
 				return // The kernel is older than 5.14, or memory is short.

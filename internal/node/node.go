@@ -198,6 +198,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[clustermap.RestoredFromRecordKey],
+		BatchDelay:     config.MaxBatchDelay,
 		RetentionFloor: func() int64 { return n.Retention.ReadingsFloor() },
 	})
 	n.Queries = query.NewService(query.Config{

@@ -4,16 +4,10 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/query/resources"
-)
-
-const (
-	// maxQueryWait is how long a query waits for its start, and a long one for memory.
-	maxQueryWait = 2 * time.Second
 )
 
 // Ticket is the permission to run a client's query. One goroutine owns it.
@@ -25,43 +19,44 @@ type Ticket struct {
 }
 
 // ErrQueueFull is the ErrOverloaded of a node that does not start a query.
-var ErrQueueFull = plan.WrapOverload(admission.Query.Refusal())
+var ErrQueueFull = plan.WrapOverload(resources.ErrQueryRefused)
 
-// CheckQueue returns ErrQueueFull, and counts a failure, if a new query would wait for too long. It does not allocate.
-func (s *Service) CheckQueue() error {
-	if s.config.Queue.Admit(admission.Query) == nil {
-		return nil
+// RefusesQuery reports whether a new query would wait for too long, and then counts a failure. It does not allocate.
+func (s *Service) RefusesQuery() bool {
+	isRefused := s.budget.Queries.Refuses(admission.Dashboard)
+	if isRefused {
+		s.metrics.refusals.Inc()
 	}
-	s.metrics.refusals.Inc()
-	return ErrQueueFull
+	return isRefused
 }
 
-// Admit waits until the node has time for a client's new query, or returns ErrQueueFull. Call it before any work on the request.
+// Admit waits until the node has time for a client's new query, or returns ErrOverloaded. Call it before any work on the request.
 func (s *Service) Admit(ctx context.Context) (*Ticket, error) {
-	if err := s.CheckQueue(); err != nil {
-		return nil, err
-	}
-	queue := s.config.Queue
-	ticket := &Ticket{service: s, slot: admission.Slot{MayBlock: true}, account: resources.Account{Budget: s.budget}}
+	ticket := &Ticket{service: s, account: resources.Account{Budget: s.budget, Ticket: admission.Ticket{Priority: admission.Dashboard}}}
 	ticket.buffers.Account = &ticket.account
-	err := queue.Acquire(ctx, &ticket.slot, &ticket.account.Account, admission.Query, time.Now().Add(maxQueryWait))
-	if errors.Is(err, admission.ErrOverloaded) {
-		s.metrics.refusals.Inc()
-		return nil, ErrQueueFull
-	}
-	if err != nil {
+	if err := ticket.acquireSlot(ctx, s.budget.Queries); err != nil {
 		return nil, err
 	}
 	return ticket, nil
 }
 
-// admitForPeer is Admit for a part of a query that another node has admitted. After a success the caller releases slot.
-func (s *Service) admitForPeer(ctx context.Context, slot *admission.Slot) error {
-	if err := s.config.Queue.Admit(admission.PeerQuery); err != nil {
+// acquireSlot replaces the ticket's slot with one of resource.
+func (t *Ticket) acquireSlot(ctx context.Context, resource *admission.Resource) error {
+	t.slot.Release()
+	err := admit(ctx, resource, &t.account.Ticket, &t.slot)
+	if errors.Is(err, plan.ErrOverloaded) {
+		t.service.metrics.refusals.Inc()
+	}
+	return err
+}
+
+// admit waits for a slot of resource. A refusal becomes ErrOverloaded.
+func admit(ctx context.Context, resource *admission.Resource, ticket *admission.Ticket, slot *admission.Slot) error {
+	err := resource.Admit(ctx, ticket, slot)
+	if errors.Is(err, admission.ErrOverloaded) {
 		return plan.WrapOverload(err)
 	}
-	slot.MayBlock = true
-	return s.config.Queue.Acquire(ctx, slot, new(admission.Account), admission.PeerQuery, time.Time{})
+	return err
 }
 
 // ChargePatterns must precede the parsing of selectors or PromQL expressions, which compiles their regular expressions.
@@ -85,17 +80,7 @@ func (t *Ticket) AdmitRange(ctx context.Context, request Request) error {
 	if !request.HasLongRange() {
 		return nil
 	}
-	queue := t.service.config.Queue
-	t.slot.Release()
-	err := errors.Join(queue.Admit(admission.Scan), queue.Admit(admission.LongQuery))
-	if err == nil {
-		err = queue.Acquire(ctx, &t.slot, &t.account.Account, admission.LongQuery, time.Now().Add(maxQueryWait))
-	}
-	if !errors.Is(err, admission.ErrOverloaded) {
-		return err
-	}
-	t.service.metrics.refusals.Inc()
-	return plan.WrapOverload(err)
+	return t.acquireSlot(ctx, t.service.budget.LongQueries)
 }
 
 // Release must follow the answer.
@@ -106,8 +91,8 @@ func (t *Ticket) Release() {
 
 // HasWaitingWork reports whether a write or a query is waiting for a core.
 func (s *Service) HasWaitingWork() bool {
-	_, writeCount := s.config.Queue.CountSlots(admission.LiveWrite)
-	_, queryCount := s.config.Queue.CountSlots(admission.Dashboard)
+	_, writeCount := s.config.Queue.Cores.CountSlots(admission.LiveWrite)
+	_, queryCount := s.config.Queue.Cores.CountSlots(admission.Dashboard)
 	return writeCount+queryCount > 0
 }
 
@@ -141,14 +126,8 @@ func (r *Reservation) Release() {
 
 // RunEvaluation runs work that takes long and cannot be sliced, on a share of the cores. It may return ErrOverloaded instead.
 func (s *Service) RunEvaluation(ctx context.Context, work func()) error {
-	if err := s.config.Queue.Admit(admission.Evaluation); err != nil {
-		return plan.WrapOverload(err)
-	}
 	var slot admission.Slot
-	err := s.config.Queue.Acquire(ctx, &slot, new(admission.Account), admission.Evaluation, time.Now().Add(admission.Evaluation.MaxDelay()))
-	if errors.Is(err, admission.ErrOverloaded) {
-		return plan.WrapOverload(err)
-	} else if err != nil {
+	if err := admit(ctx, s.budget.Evaluations, &admission.Ticket{Priority: admission.Scan}, &slot); err != nil {
 		return err
 	}
 	defer slot.Release()

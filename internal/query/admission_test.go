@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
-	"github.com/juniper-grid/sensorlog/internal/query/fanout"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/query/resources"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
 func TestQueuedEvaluationIsRefusedAfterThirtySeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service := &Service{config: fanout.Config{Queue: admission.NewQueue(4)}}
+		service := &Service{budget: resources.NewBudget(admission.NewQueue(4), memory.NewBudget(64<<20))}
 		finished := make(chan error)
 		go func() { finished <- service.RunEvaluation(t.Context(), func() { time.Sleep(time.Hour) }) }()
 		synctest.Wait()

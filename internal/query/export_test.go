@@ -33,8 +33,8 @@ func (s *Service) ExhaustMemory() (release func()) {
 
 // CountResources returns zeros while no query runs.
 func (s *Service) CountResources() [4]int64 {
-	dashboardCount, _ := s.config.Queue.CountSlots(admission.Dashboard)
-	scanCount, _ := s.config.Queue.CountSlots(admission.Scan)
+	dashboardCount, _ := s.config.Queue.Cores.CountSlots(admission.Dashboard)
+	scanCount, _ := s.config.Queue.Cores.CountSlots(admission.Scan)
 	return [4]int64{s.budget.QueryCount.Load(), s.budget.BufferBytes.Load(), int64(dashboardCount + scanCount), s.config.Memory.UsedBytes(memory.Queries) - s.budget.BufferBytes.Load()}
 }
 

@@ -41,7 +41,7 @@ func (s *Service) servePeer(ctx context.Context, path string, execute peerExecut
 
 func (s *Service) executeForPeer(ctx context.Context, path string, execute peerExecutor, request []byte, writer *pages.FrameWriter) error {
 	var slot admission.Slot
-	if err := s.admitForPeer(ctx, &slot); err != nil {
+	if err := admit(ctx, s.budget.PeerQueries, &admission.Ticket{Priority: admission.Dashboard}, &slot); err != nil {
 		return err
 	}
 	defer slot.Release()

@@ -34,3 +34,9 @@ func (c *clientContext) Err() error {
 	c.checkSocket()
 	return c.Context.Err()
 }
+
+// IsClientDisconnected reports whether the client of the request with ctx has closed its connection.
+func IsClientDisconnected(ctx context.Context) bool {
+	owner, isServed := ctx.Value(connectionKey{}).(*connection)
+	return isServed && owner.findTCPSocket().IsClosedByPeer()
+}

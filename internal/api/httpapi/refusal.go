@@ -37,7 +37,7 @@ func newRefuser(service *query.Service, writer *ingest.Writer) http1.Refuser {
 func newQueryCheck(service *query.Service) func(bodyBytes int) *http1.Refusal {
 	refusal := newRefusal(describeError("unavailable", query.ErrQueueFull.Error()), false)
 	return func(int) *http1.Refusal {
-		if service.CheckQueue() != nil {
+		if service.RefusesQuery() {
 			return refusal
 		}
 		return nil

@@ -20,25 +20,34 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/poller"
 )
 
-// fillWriteQueue makes queue refuse live writes until the test ends.
-func fillWriteQueue(t *testing.T, queue *admission.Queue) {
-	queue.SetGate(admission.LiveWrite, func() bool { return false })
+// fullEngine fills the write window for good.
+type fullEngine struct{ ingesttest.Engine }
+
+func (*fullEngine) PendingWriteBytes() int64 { return 1 << 40 }
+
+// fillWriteQueue makes writer refuse live writes until the test ends.
+func fillWriteQueue(t *testing.T, writer *ingest.Writer) {
 	var waiters sync.WaitGroup
 	t.Cleanup(waiters.Wait)
-	for range 10 {
+	checkQueue := writer.NewQueueCheck(ingest.LineProtocol)
+	startWaiter := func() { // Its declared length is far below the mean, so it is never shed.
 		waiters.Go(func() {
-			_ = queue.Acquire(t.Context(), new(admission.Slot), new(admission.Account), admission.LiveWrite, time.Time{}) // It fails when the test ends.
+			_ = writer.WriteLines(&ingest.Request{Body: strings.NewReader(strings.Repeat("m v=1\n", 1000))})
 		})
 	}
-	for queue.Admit(admission.LiveWrite) == nil {
+	waiters.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			startWaiter()
+		}
+	})
+	for isRefused := false; !isRefused; isRefused, _ = checkQueue(-1) {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
 
 func TestEarlyRefusalOfAWriteEqualsThatOfItsHandler(t *testing.T) {
-	queue := admission.NewQueue(1)
-	writer := ingest.NewWriter(ingest.Config{ShardCount: 1, Engine: &ingesttest.Engine{}, Queue: queue, Memory: memory.NewBudget(64 << 20)})
-	fillWriteQueue(t, queue)
+	writer := ingest.NewWriter(ingest.Config{ShardCount: 1, Engine: &fullEngine{}, Queue: admission.NewQueue(1), Memory: memory.NewBudget(64 << 20)})
+	fillWriteQueue(t, writer)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

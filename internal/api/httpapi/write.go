@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/api/http1"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -110,6 +111,7 @@ func (p *writeParser) parseRequest(request *http.Request) (*ingest.Request, erro
 		Client:        request.RemoteAddr,
 		AccessDelay:   getAccessDelay(request),
 
+		IsAbandoned:         func() bool { return http1.IsClientDisconnected(request.Context()) },
 		RefusesPartialWrite: parameters.refusesPartialWrite,
 	}, nil
 }

@@ -208,7 +208,7 @@ func (e *execution) startHelpers(ctx context.Context, workerBytes int64) {
 	}
 	e.taskMutex.Lock()
 	defer e.taskMutex.Unlock()
-	for range min(len(e.tasks)-e.nextTask, e.executor.budget.Queue.SlotCount(admission.Scan)-1, maxWorkers-1, affordableCount) {
+	for range min(len(e.tasks)-e.nextTask, e.executor.budget.Queue.Cores.MaxSlotCount(admission.Scan)-1, maxWorkers-1, affordableCount) {
 		e.helpers.Go(func() { _ = newWorker(ctx, e).run() }) // A worker's error is the cause of ctx.
 	}
 }

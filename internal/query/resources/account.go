@@ -18,17 +18,16 @@ const (
 
 // Account is the computing time and the buffers of one query on one node.
 type Account struct {
-	admission.Account
-	Budget        *Budget
-	dashboardTime time.Duration // The computing time after which the query has the priority of a scan.
-	bufferBytes   atomic.Int64
+	admission.Ticket
+	Budget      *Budget
+	bufferBytes atomic.Int64
 }
 
 // OpenAccount returns the account of a query with the plan p.
 func (b *Budget) OpenAccount(p *plan.Plan) *Account {
-	opened := &Account{Budget: b, dashboardTime: dashboardBudget}
+	opened := &Account{Budget: b, Ticket: admission.Ticket{Priority: admission.Dashboard, DashboardTime: dashboardBudget}}
 	if p.Operation == plan.OperationLatest {
-		opened.dashboardTime = latestDashboardBudget
+		opened.DashboardTime = latestDashboardBudget
 	}
 	return opened
 }
@@ -41,14 +40,10 @@ type Pacer struct {
 }
 
 func (p *Pacer) Resume(ctx context.Context) error {
-	priority := admission.Dashboard
-	if p.Account.ServiceTime() > p.Account.dashboardTime {
-		priority = admission.Scan
-	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	return p.Account.Budget.Queue.Acquire(ctx, &p.Slot, &p.Account.Account, priority, time.Time{})
+	return p.Account.Budget.Queue.Cores.Acquire(ctx, &p.Account.Ticket, &p.Slot, time.Time{})
 }
 
 func (p *Pacer) Pause() { p.Slot.Release() }

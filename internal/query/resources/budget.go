@@ -12,7 +12,8 @@ import (
 
 // Budget holds the cores and the memory of a node's queries. That is the memory of the results that they retain, such as groups and label sets, and their buffers.
 type Budget struct {
-	Queue       *admission.Queue
+	Queue *admission.Queue
+	Limits
 	Node        *memory.Budget
 	LimitBytes  int64
 	BufferBytes atomic.Int64
@@ -21,11 +22,11 @@ type Budget struct {
 	LongWorkerBytes atomic.Int64
 }
 
-// NewBudget returns the share of queries in node, and makes the long queries of queue wait for spare memory.
+// NewBudget returns the share of queries in node and in queue.
 func NewBudget(queue *admission.Queue, node *memory.Budget) *Budget {
 	b := &Budget{Queue: queue, Node: node, LimitBytes: node.LimitBytes(memory.Queries)}
 	b.LongWorkerBytes.Store(initialLongWorkerBytes)
-	queue.SetGate(admission.LongQuery, b.hasSpareMemory)
+	b.createLimits()
 	return b
 }
 

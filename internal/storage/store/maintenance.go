@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
@@ -126,7 +127,7 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 		task = m.planner.PlanAfterMerges(current, nowSeconds)
 	}
 	m.hasMergedLast = task == nil
-	ctx, endJob := m.store.shared.options.Queue.BeginJob(ctx)
+	ctx, endJob := m.store.shared.options.Queue.BeginJob(ctx, admission.Maintenance)
 	defer endJob()
 	if task != nil {
 		if err = m.runRollupJob(ctx, snapshot, task); err != nil {
