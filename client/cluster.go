@@ -30,6 +30,9 @@ const (
 // cluster is the client's view of the nodes. Any node accepts any part, so a stale
 // view costs only a forwarding step.
 type cluster struct {
+	// stallCheckInterval, unless zero, replaces defaultStallCheckInterval. Tests use it.
+	stallCheckInterval time.Duration
+
 	ctx        context.Context
 	config     *Config
 	httpClient *http.Client

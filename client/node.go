@@ -82,6 +82,9 @@ func (c *cluster) call(parent context.Context, target *node, request call, consu
 	}
 	defer response.Body.Close()
 	target.isUp.Store(true)
+	if name := response.Header.Get(binarywrite.NodeHeader); request.isRead && name != "" {
+		return consume(&watchedAnswer{body: response.Body, ctx: ctx, cluster: c, target: target, escapedName: name, abort: cancel})
+	}
 	return consume(response.Body)
 }
 

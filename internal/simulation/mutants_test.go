@@ -285,6 +285,6 @@ var mutants = []mutant{
 		{"replication/replica/slow_leaders.go", "return count > len(membership.Voters)/2", "return false"},
 	}},
 	{"latency is not compared with that of other peers", "simulation.TestSlownessOfAllNodesMovesNoLeader", false, []substitution{
-		{"replication/replica/peer_latency.go", "(lateFactor*medianTicks)", "(0*medianTicks)"},
+		{"replication/replica/peer_latency.go", "m.referenceTicks[(len(m.referenceTicks)-2)/2]", "0.0"},
 	}},
 }

@@ -12,5 +12,5 @@ The caller handles that like a timeout, so no new sequence of events is possible
 
 **Cost.** A timer per lookup, and leader queries during one that takes over 100 ms.
 
-**Open.** Above 16 nodes, a paused relay holds a lookup for the same 2.5 s: `TestKnownIssuePausedRelayFailsASlowUpload`. This was found by reading the code, and not run on real processes.
-No fix was tried. No election tells a paused relay from a slow one, and leaving slow relays sooner adds the load that [relays prevent](../shard-assignment.md).
+**A paused relay** held a lookup for the same 2.5 s above 16 nodes. No election tells a paused relay from a slow one, and leaving slow relays sooner adds the load that [relays prevent](../shard-assignment.md).
+The [failure detector for calls](../failure-detection.md#calls-between-nodes) does: a relay that answers no probe for 750 ms is left, and one that answers keeps its call. `TestLookupLeavesAPausedRelay`.

@@ -5,7 +5,7 @@
 | Case | Why the wait stays |
 |---|---|
 | An unclean reboot beside a dead peer | A and B commit without C. A dies, and B returns on an earlier copy of its disk. B and C then see exactly what they see after a plain reboot of B with A dead, so any rule that proceeds loses the write |
-| A clean reboot, if the survivor takes over 1.2 s to answer | The token must be on the holder's disk. Without it this is the first case. A longer wait only moves the limit, and delays every stop of a whole cluster |
+| A clean reboot, if the survivor is silent for 1.2 s | The token must be on the holder's disk. Without it this is the first case. A longer wait only moves the limit, and delays every stop of a whole cluster. A survivor that is slow but sends other messages now gets the time that the stop has |
 | One lost disk, and an abandoned copy of another | Peers record the copy's lineage before it promises anything, and cannot tell later whether it did: the leader that it acknowledged may be the lost disk. `node vouch NAME` ends the wait |
 
 **A token without an answer** was designed: the peer holds a hash of the token from the start, and the owner writes the value at its stop. Every later start must still void it at that peer first (Spin's `WITNESS_SKIPS_HOLDER`),

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"reflect"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -352,9 +351,6 @@ func runSeeds(t *testing.T, seeds []int, hasChurn bool) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			nodeCount := []int{5, 3, 3}[seed%3]
-			if nodeCount == 5 && runtime.NumCPU() < 4 && !isRequested {
-				t.Skipf("five nodes and their workloads need 4 cores, but this process may use %d", runtime.NumCPU())
-			}
 			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", nodeCount), hasChurn)
 		})
 	}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"net/url"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 )
@@ -13,4 +14,13 @@ func addClusterHeader(cluster binarywrite.Cluster, next http.Handler) http.Handl
 		response.Header()[binarywrite.ClusterHeader] = value
 		next.ServeHTTP(response, request)
 	})
+}
+
+// addNodeHeader names the serving node, so that a client behind a proxy can find out whether a stalled answer will continue.
+func addNodeHeader(name string, next http.HandlerFunc) http.HandlerFunc {
+	value := []string{url.PathEscape(name)}
+	return func(response http.ResponseWriter, request *http.Request) {
+		response.Header()[binarywrite.NodeHeader] = value
+		next(response, request)
+	}
 }

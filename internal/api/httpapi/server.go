@@ -98,7 +98,7 @@ func (s *Server) setRoutes(routes *routeTable) {
 		if current.role == roleWrite {
 			routes.routes[index].handler = s.slowWriters.guardWrite(current.handler)
 		} else if current.role != rolePublic {
-			routes.routes[index].handler = s.slowReaders.guardRead(current.handler)
+			routes.routes[index].handler = addNodeHeader(s.node.Agent.Local.Self.Name, s.slowReaders.guardRead(current.handler))
 		}
 	}
 	s.handler.Store(new(s.access.buildHandler(routes)))

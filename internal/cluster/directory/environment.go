@@ -19,6 +19,9 @@ const callPath = "/directory"
 // leaderCheckInterval is how often a node checks whether the leader that has not answered its lookup has been replaced.
 const leaderCheckInterval = 100 * time.Millisecond
 
+// relaySilenceTimeout is how long a relay may show no sign of life. It leaves a write time to ask the next one.
+const relaySilenceTimeout = 750 * time.Millisecond
+
 var errLeaderReplaced = errors.New("the metadata group's leader was replaced before it answered")
 
 // Engine is the part of engine.Engine that the directory uses.
@@ -33,6 +36,7 @@ type Transport interface {
 	Format() *topology.ClusterFormat
 	HandleExchange(path string, handler transport.ExchangeHandler)
 	Exchange(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error)
+	WatchCall(ctx context.Context, node topology.NodeID, timeout time.Duration) (context.Context, context.CancelFunc)
 }
 
 // NodeConfig holds the parts of a real node that Start uses.
@@ -128,6 +132,11 @@ func (e *nodeEnvironment) Call(node topology.NodeID, request []byte, deadline ti
 func (e *nodeEnvironment) sendCall(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
+	if request[callHeaderBytes-1] == callRelayedLookup && node != e.node { // No election replaces a paused relay.
+		var stopWatch context.CancelFunc
+		ctx, stopWatch = e.Transport.WatchCall(ctx, node, relaySilenceTimeout)
+		defer stopWatch()
+	}
 	if request[callHeaderBytes-1] != callLookup {
 		return e.exchangeCall(ctx, node, request)
 	}

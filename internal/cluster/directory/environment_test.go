@@ -37,6 +37,10 @@ func (p *slowPeer) Exchange(ctx context.Context, _ topology.NodeID, _ string, _ 
 	}
 }
 
+func (*slowPeer) WatchCall(ctx context.Context, _ topology.NodeID, _ time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithCancel(ctx)
+}
+
 func TestOnlyALookupOfAReplacedLeaderIsCanceled(t *testing.T) {
 	const electionDelay = 5 * leaderCheckInterval / 2
 	for _, test := range []struct {

@@ -43,7 +43,7 @@ func (s *Syncer) PushMap(ctx context.Context, encoded []byte, recipients []topol
 	subtrees := slices.Collect(slices.Chunk(recipients, max(1, (len(recipients)+pushFanOut-1)/pushFanOut)))
 	rpc.ForEachConcurrently(subtrees, func(_ int, subtree []topology.NodeID) {
 		for index, root := range subtree {
-			_, err := pushProcedure.Call(ctx, s.local.Endpoint, root, rpc.CallTimeout, pushRequest{Map: encoded, Recipients: subtree[index+1:]})
+			_, err := pushProcedure.CallWatched(ctx, s.local.Endpoint, root, rpc.CallTimeout, pushRequest{Map: encoded, Recipients: subtree[index+1:]})
 			if err == nil {
 				return
 			}

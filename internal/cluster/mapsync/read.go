@@ -59,7 +59,7 @@ func (s *Syncer) fetchFromController(ctx context.Context) error {
 			var encoded []byte
 			current := s.cache.Map()
 			timeout := current.ScaleInterval(rpc.CallTimeout, 3*time.Millisecond)
-			encoded, err = RefreshProcedure.Call(ctx, s.local.Endpoint, leader, timeout, current.Version)
+			encoded, err = RefreshProcedure.CallWatched(ctx, s.local.Endpoint, leader, timeout, current.Version)
 			if err == nil {
 				if encoded == nil {
 					return nil
@@ -84,7 +84,7 @@ func (s *Syncer) compareWithNode(ctx context.Context, id topology.NodeID) bool {
 	if id != s.local.NodeID() && !s.FetchFromNode(ctx, id) {
 		return false
 	}
-	report, err := observation.ReportProcedure.Call(ctx, s.local.Endpoint, id, rpc.CallTimeout, struct{}{})
+	report, err := observation.ReportProcedure.CallWatched(ctx, s.local.Endpoint, id, rpc.CallTimeout, struct{}{})
 	return err == nil && slices.ContainsFunc(report.Replicas, func(replica observation.ReplicaReport) bool { return replica.LastIndex > 0 })
 }
 

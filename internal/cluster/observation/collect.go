@@ -30,7 +30,7 @@ func CollectPaced(ctx context.Context, endpoint *rpc.Endpoint, clusterMap *clust
 	timeout := clusterMap.ScaleInterval(rpc.CallTimeout, 2*time.Millisecond)
 	rpc.ForEachConcurrently(nodes, func(index int, node topology.NodeID) {
 		rpc.Sleep(ctx, time.Until(startTime.Add(time.Duration(index-unpacedNodeCount)*callInterval)))
-		report, err := ReportProcedure.Call(ctx, endpoint, node, timeout, struct{}{})
+		report, err := ReportProcedure.CallWatched(ctx, endpoint, node, timeout, struct{}{})
 		if err == nil && report != nil {
 			mutex.Lock()
 			defer mutex.Unlock()

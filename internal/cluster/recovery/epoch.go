@@ -42,7 +42,7 @@ func findNewestEpochs(observed *observation.Snapshot) (newest replica.Epochs) {
 // reserveMetadataEpoch makes nodes report epoch from now on, so that a later recovery exceeds it even if nobody hears from this one's survivor.
 func (c *Coordinator) reserveMetadataEpoch(ctx context.Context, nodes []topology.NodeID, epoch uint32) {
 	rpc.ForEachConcurrently(nodes, func(_ int, node topology.NodeID) {
-		_, _ = reserveProcedure.Call(ctx, c.local.Endpoint, node, rpc.CallTimeout, epoch) // One node that remembers it is enough.
+		_, _ = reserveProcedure.CallWatched(ctx, c.local.Endpoint, node, rpc.CallTimeout, epoch) // One node that remembers it is enough.
 	})
 }
 

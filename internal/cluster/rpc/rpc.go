@@ -19,7 +19,7 @@ import (
 // maxMessageBytes bounds a request and a reply.
 const maxMessageBytes = 64 << 20
 
-// CallTimeout bounds a call that the callee answers from memory.
+// CallTimeout is how long a node may be silent during a call that it answers from memory.
 const CallTimeout = time.Second
 
 // OperationTimeout bounds a call that waits for a disk or a commit.
@@ -143,6 +143,19 @@ func (p Procedure[Request, Reply]) Call(
 		return p.callLocally(ctx, endpoint, request)
 	}
 	return p.exchange(request, func(body []byte) (io.ReadCloser, error) { return endpoint.transport.Call(ctx, node, p.Path, body) })
+}
+
+// CallWatched is Call for a procedure that answers from memory. It tells a slow node from a failed one:
+// it fails once node has been silent for timeout, and waits several times as long for one that shows signs of life.
+func (p Procedure[Request, Reply]) CallWatched(
+	ctx context.Context, endpoint *Endpoint, node topology.NodeID, timeout time.Duration, request Request,
+) (Reply, error) {
+	if node != endpoint.NodeID() {
+		var stopWatch context.CancelFunc
+		ctx, stopWatch = endpoint.transport.WatchCall(ctx, node, timeout)
+		defer stopWatch()
+	}
+	return p.Call(ctx, endpoint, node, transport.LiveTimeoutFactor*timeout, request)
 }
 
 // CallAddress runs the procedure on whichever process listens at address.

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// confirmationTimeout bounds the wait for a read confirmation, which a cut-off leader never gets.
-	confirmationTimeout = 750 * time.Millisecond
+	// confirmationTimeout bounds the wait of a leader whose followers answer, but late. A cut-off leader steps down sooner, which ends its reads.
+	confirmationTimeout = 3 * time.Second
 	// parallelThreshold is how long an execution runs on one goroutine.
 	parallelThreshold = 2 * time.Millisecond
 	// latestParallelThreshold replaces it for latest readings, which take longer to format, on one goroutine, than to read.

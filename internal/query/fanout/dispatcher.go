@@ -47,6 +47,7 @@ type Engine interface {
 type Transport interface {
 	HandleExchange(path string, handler transport.ExchangeHandler)
 	Exchange(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error)
+	NewWatch(node topology.NodeID, expire func()) *transport.Watch
 }
 
 // Router selects the shards of a query. *directory.Router implements it.

@@ -9,7 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/pages"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
-	"github.com/juniper-grid/sensorlog/internal/sys/runqueue"
+	"github.com/juniper-grid/sensorlog/internal/replication/transport"
 )
 
 // The paths of the exchanges between nodes.
@@ -19,6 +19,7 @@ const (
 )
 
 // A node that computes or waits sends keepalives, so silence means that it is paused or cut off.
+// The failure detector extends both timeouts for a node that is only slow.
 const (
 	// headerIdleTimeout applies until the header, while a retry is cheap; streamIdleTimeout after it.
 	headerIdleTimeout = time.Second
@@ -31,8 +32,9 @@ var errPeerSilent = errors.New("no data or keepalive within the idle timeout")
 func (d *Dispatcher) callPeer(ctx context.Context, node topology.NodeID, p *plan.Plan, assigned plan.Assignment, sink pages.Sink) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	source := &idleReader{timeout: headerIdleTimeout, timer: runqueue.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
-	defer source.timer.Stop()
+	source := &idleReader{timeout: headerIdleTimeout, watch: d.Config.Transport.NewWatch(node, func() { cancel(errPeerSilent) })}
+	source.watch.Start(headerIdleTimeout)
+	defer source.watch.Stop()
 	path := PeerPath
 	if assigned.IsRelayed {
 		path = RelayPath
@@ -49,15 +51,15 @@ func (d *Dispatcher) callPeer(ctx context.Context, node topology.NodeID, p *plan
 	return err
 }
 
-// idleReader runs timer only during a Read, so that a slow sink does not count against the peer.
+// idleReader runs watch only during a Read, so that a slow sink does not count against the peer.
 type idleReader struct {
 	reader  io.Reader
-	timer   *time.Timer
+	watch   *transport.Watch
 	timeout time.Duration
 }
 
 func (r *idleReader) Read(dst []byte) (int, error) {
-	runqueue.ResetTimer(r.timer, r.timeout)
-	defer r.timer.Stop()
+	r.watch.Start(r.timeout)
+	defer r.watch.Stop()
 	return r.reader.Read(dst)
 }

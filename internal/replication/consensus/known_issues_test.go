@@ -19,7 +19,7 @@ func (c *testCluster) checkRecovery(ids ...topology.ReplicaID) error {
 	return nil
 }
 
-func TestKnownIssueCleanRebootBesideADeadAndASlowPeer(t *testing.T) {
+func TestKnownIssueCleanRebootBesideADeadAndASilentPeer(t *testing.T) {
 	c := newCluster(t)
 	c.nodes[B].BeginShutdown()
 	c.tick(2*holderTimeoutElections*electionTicks, B)

@@ -188,6 +188,9 @@ func (r *Replica) HandleMessage(m *Message) {
 	if r.IsForcedRecoveryPending() || r.isWithholdingReports && m.Kind == MessagePoll {
 		return
 	}
+	if r.shutdown != nil {
+		r.postponeShutdown(m)
+	}
 	if r.isFrozen() && m.Kind != MessageShutdownToken {
 		return
 	}

@@ -21,14 +21,19 @@ type claim struct {
 	lineage uint64
 }
 
-// holderTimeoutElections bounds the wait for a holder to answer the poll, and again to confirm the token. A busy peer may need that long.
-const holderTimeoutElections = 2
+const (
+	// holderTimeoutElections is how long a holder may be silent before it answers the poll, and again before it confirms the token.
+	holderTimeoutElections = 2
+	// maxShutdownElections bounds the wait for a holder that is slow, but sends other messages. The caller may give up sooner.
+	maxShutdownElections = 16
+)
 
 // shutdown is the state of a replica whose process is about to end.
 type shutdown struct {
 	nonce uint64
 	// A member that is silent at silenceDeadline counts as down. holderDeadline ends the present wait for a holder.
 	silenceDeadline, holderDeadline uint64
+	startTick                       uint64
 	// responders are the peers that have answered the poll with nonce, and trustedResponders those of them that are not recovering.
 	responders, trustedResponders []topology.ReplicaID
 	// isFrozen means that the token is written, so that the replica must not promise anything more.
@@ -36,18 +41,29 @@ type shutdown struct {
 }
 
 // BeginShutdown polls the other members. If one stays silent and a majority answers, the replica stops working and
-// leaves a token with one that has answered. IsShutdownDone reports the end, which takes at most twice holderTimeoutElections.
+// leaves a token with one that has answered. IsShutdownDone reports the end, which takes at most twice holderTimeoutElections unless a holder is slow.
 func (r *Replica) BeginShutdown() {
 	if r.shutdown != nil {
 		return
 	}
-	r.shutdown = &shutdown{nonce: r.config.Random.Uint64(), silenceDeadline: r.now + r.config.ElectionTicks/2, holderDeadline: r.computeHolderDeadline()}
+	r.shutdown = &shutdown{nonce: r.config.Random.Uint64(), silenceDeadline: r.now + r.config.ElectionTicks/2, holderDeadline: r.computeHolderDeadline(), startTick: r.now}
 	r.shutdown.isDone = !r.needsShutdownToken()
 	r.tickShutdown()
 }
 
 func (r *Replica) computeHolderDeadline() uint64 {
 	return r.now + holderTimeoutElections*r.config.ElectionTicks
+}
+
+// postponeShutdown restarts the wait for an answer that m's sender owes. A peer that is stopping too sends only the excluded kinds.
+func (r *Replica) postponeShutdown(m *Message) {
+	state := r.shutdown
+	if m.Kind == MessagePoll || m.Kind == MessageReport || m.Kind == MessageShutdownToken || r.now >= state.startTick+maxShutdownElections*r.config.ElectionTicks {
+		return
+	}
+	if state.isFrozen && m.From == r.hard.OwnShutdownToken.Replica || !state.isFrozen && slices.Contains(r.listSilentMembers(), m.From) {
+		state.holderDeadline = r.computeHolderDeadline()
+	}
 }
 
 // IsShutdownDone reports whether the steps that BeginShutdown started have ended.

@@ -109,3 +109,22 @@ func TestShutdownWithoutPeersEnds(t *testing.T) {
 		t.Fatalf("the shutdown continues after %d election timeouts", holderTimeoutElections)
 	}
 }
+
+func TestCleanRebootBesideADeadAndASlowPeer(t *testing.T) {
+	c := newCluster(t)
+	c.nodes[B].BeginShutdown()
+	// A's heartbeats arrive, while each of its answers takes twice the holder's timeout.
+	for _, kind := range []MessageKind{MessageReport, MessageShutdownToken} {
+		c.isHeld = func(m *Message) bool { return m.Kind == kind && m.From == A }
+		c.tick(2*holderTimeoutElections*electionTicks, A, B)
+		if c.nodes[B].IsShutdownDone() {
+			t.Fatalf("the shutdown ended while it awaited message kind %d of a running peer", kind)
+		}
+	}
+	c.isHeld = nil
+	c.run(A, B)
+	c.reboot(B)
+	if err := c.checkRecovery(A, B); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -13,6 +13,8 @@ const (
 	// The comparison keeps a long distance between all nodes, or an overload of all, from making any of them late.
 	minLateTicks = 3
 	lateFactor   = 3
+	// Above maxReferenceTicks no peer is late: the others are too slow to gain from its shards, and their latencies vary tenfold.
+	maxReferenceTicks = 6
 	// A peer is slow once it has been late for slowScoreLimit more ticks than it has not.
 	slowScoreLimit = 30
 	// maxHoldTicks is how long the answer to a probe waits for a heartbeat or a response whose frame it can share.
@@ -21,8 +23,10 @@ const (
 	largeFrameTicks = 8
 	// probeExpiryTicks is how long a measurement counts after the last probe, and a peer's verdict after its last record.
 	probeExpiryTicks = ticksPerSecond
-	// averagingTicks is the time constant of a peer's mean latency.
-	averagingTicks = float64(ticksPerSecond)
+	// A peer's mean latency rises and falls with these time constants. The nodes recover from an overload one by one, and
+	// the slow fall keeps the last ones from being late. A latency counts up to maxAveragedTicks, so that a pause is soon forgotten.
+	riseTicks, fallTicks = float64(ticksPerSecond), float64(4 * ticksPerSecond)
+	maxAveragedTicks     = ticksPerSecond
 )
 
 // latencyMonitor measures how long each node that shares a shard with this one takes to receive a frame, sync and answer, and so
@@ -107,7 +111,7 @@ func (m *latencyMonitor) probe(node topology.NodeID) {
 		return
 	}
 	if m.now >= p.nextProbeTick+probeExpiryTicks { // The earlier measurements are out of date.
-		p.probeID, p.sampleTicks, p.meanTicks, p.hasSample = 0, 0, 0, false
+		p.probeID, p.sampleTicks, p.hasSample = 0, 0, false
 	}
 	p.nextProbeTick = m.now + HeartbeatTicks
 	if p.probeID == 0 {
@@ -193,7 +197,7 @@ func (m *latencyMonitor) recordFrame(node topology.NodeID) {
 // handleDisconnect forgets the measurements of node, whose next process may be as fast as any.
 func (m *latencyMonitor) handleDisconnect(node topology.NodeID) {
 	if p := m.byNode[node]; p != nil {
-		*p = peerLatency{node: node}
+		*p = peerLatency{node: node, meanTicks: p.meanTicks}
 	}
 }
 
@@ -205,8 +209,8 @@ func (m *latencyMonitor) tick() {
 		if p.isEchoReady && m.now >= p.echoTick+maxHoldTicks {
 			m.sendRecord(p)
 		}
+		p.updateMean(m.now, m.isMeasured(p))
 		if m.isMeasured(p) {
-			p.meanTicks += (float64(p.estimateLatency(m.now)) - p.meanTicks) / averagingTicks
 			m.referenceTicks = append(m.referenceTicks, p.estimateReference(m.now))
 		}
 	}
@@ -224,6 +228,14 @@ func (m *latencyMonitor) tick() {
 	}
 }
 
+func (p *peerLatency) updateMean(now uint64, isMeasured bool) {
+	difference := -p.meanTicks
+	if isMeasured {
+		difference += float64(min(p.estimateLatency(now), maxAveragedTicks))
+	}
+	p.meanTicks += max(difference/riseTicks, difference/fallTicks)
+}
+
 // estimateReference rises at once and falls gradually, so that one fast answer of an overloaded peer makes no other one late.
 func (p *peerLatency) estimateReference(now uint64) float64 {
 	return max(p.meanTicks, float64(p.estimateLatency(now))-1) // Even the fastest answer may span a tick.
@@ -235,7 +247,7 @@ func (m *latencyMonitor) isLate(p *peerLatency) bool {
 	}
 	// A late peer is above the median, so the lower median of the others has this index.
 	medianTicks := m.referenceTicks[(len(m.referenceTicks)-2)/2]
-	return p.estimateLatency(m.now) >= m.findLatencyFloor()+uint64(lateFactor*medianTicks)
+	return medianTicks <= maxReferenceTicks && p.estimateLatency(m.now) >= m.findLatencyFloor()+uint64(lateFactor*medianTicks)
 }
 
 // findLatencyFloor returns the least latency that can be late. An idle node advances its clock by a whole heartbeat interval at once.

@@ -46,6 +46,7 @@ type peer struct {
 	lastWarning        string
 
 	compressor compressor
+	liveness   liveness
 
 	// receiveMutex is held during calls to the Receiver.
 	receiveMutex    sync.Mutex

@@ -29,6 +29,7 @@ type progressReader struct {
 
 func (r *progressReader) Read(dst []byte) (int, error) {
 	count, err := r.source.Read(dst)
+	r.peer.liveness.readCount.Add(1)
 	r.unreportedBytes += count
 	if r.unreportedBytes >= progressBytes {
 		r.unreportedBytes = 0

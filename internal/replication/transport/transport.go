@@ -79,8 +79,7 @@ type Transport struct {
 	receiver  atomic.Pointer[Receiver]
 	admission atomic.Pointer[peerAdmission]
 
-	// unresponsivePeers is the set of NodeIDs whose last watch has timed out.
-	unresponsivePeers sync.Map
+	probeCount atomic.Int32 // In flight.
 
 	lifetime   context.Context // Canceled by Close.
 	cancel     context.CancelFunc

@@ -193,7 +193,12 @@ func (e *Engine) Stop(ctx context.Context) error {
 	// After a failed handover the other replicas hold an election.
 	_ = e.await(handover, func() (bool, error) { return e.host.HandOverLeadership() == 0, nil })
 	// Without a token, the next start after a reboot awaits every peer.
-	_ = e.perform(ctx, func() (replica.Condition, error) { return e.host.BeginShutdown(), nil })
+	tokenCtx := ctx
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline { // The rest of the time is for closing the files.
+		tokenCtx, cancel = context.WithTimeout(ctx, time.Until(deadline)*4/5)
+		defer cancel()
+	}
+	_ = e.perform(tokenCtx, func() (replica.Condition, error) { return e.host.BeginShutdown(), nil })
 	isFirstCall := e.update(func() {
 		e.host.Interrupt()
 		e.isStopped = true
