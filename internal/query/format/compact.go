@@ -1,16 +1,42 @@
 package format
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strconv"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
-const timestampSlotBits = 8
+// distinctBlockValues is the number of timestamps that findDistinct takes.
+const distinctBlockValues = 64
+
+// distinctTimestamps holds the distinct ones of a block of timestamps, and the index of each timestamp among those.
+type distinctTimestamps struct {
+	values  [distinctBlockValues]int64
+	indexes [distinctBlockValues]uint8
+}
+
+// findDistinct takes 1 to distinctBlockValues timestamps, and returns the used part of d.values.
+func (d *distinctTimestamps) findDistinct(timestamps []int64) []int64 {
+	if hasWideKernels {
+		return d.values[:findDistinctWords(d, &timestamps[0], len(timestamps))]
+	}
+	values := d.values[:0]
+	for position, timestamp := range timestamps {
+		index := slices.Index(values, timestamp)
+		if index < 0 {
+			index, values = len(values), append(values, timestamp)
+		}
+		d.indexes[position] = uint8(index)
+	}
+	return values
+}
 
 // typeLetters holds the first letter of the type of each kind.
 var typeLetters = func() (letters [256]byte) {
@@ -29,12 +55,11 @@ type compactWriter struct {
 
 // compactScratch is the memory that successive results reuse.
 type compactScratch struct {
-	names nameTable
-	// distinct holds the timestamps of the current source. A collision in timestampSlots only repeats one.
-	distinct       []int64
-	timestampSlots [1 << timestampSlotBits]uint32 // Indexes into distinct, or stale ones.
-	indexText      []byte
-	texts          valueTexts
+	names     nameTable
+	distinct  []int64 // The timestamps of the current source.
+	block     distinctTimestamps
+	indexText []byte
+	texts     valueTexts
 }
 
 func newCompactWriter(destination *output, table Table) Writer {
@@ -61,7 +86,7 @@ func (w *compactWriter) writeLatest(readings *query.LatestReadings) error {
 		w.buffer = append(w.buffer, labels[1:]...)
 	}
 	w.hintSince(labelsPhrase, start)
-	runs, newNames := w.names.encodeNames(readings.Names)
+	runs, newNames := w.names.encodeList(readings)
 	w.buffer = append(w.buffer, '}')
 	if len(newNames) > 0 {
 		w.buffer = append(append(append(w.buffer, `,"new_names":[`...), newNames[1:]...), ']')
@@ -99,23 +124,42 @@ func (w *compactWriter) hintSince(phrase uint64, start int) {
 
 // indexTimestamps sets distinct, and indexText to the index of each timestamp in it, after a comma.
 func (w *compactWriter) indexTimestamps(timestamps []int64) {
-	distinct := w.distinct[:0]
-	text := w.indexText[:0]
-	for _, timestamp := range timestamps {
-		slot := &w.timestampSlots[uint64(timestamp)*0x9e3779b97f4a7c15>>(64-timestampSlotBits)]
-		index := int(*slot)
-		if index >= len(distinct) || distinct[index] != timestamp {
-			index = len(distinct)
-			*slot = uint32(index)
-			distinct = append(distinct, timestamp)
+	distinct, text := w.distinct[:0], w.indexText[:0]
+	if bytes.Equal(viewBytes(timestamps[1:]), viewBytes(timestamps[:len(timestamps)-1])) {
+		w.distinct = append(distinct, timestamps[0])
+		return
+	}
+	for block := range slices.Chunk(timestamps, distinctBlockValues) {
+		var numbers [distinctBlockValues]int // Of the block's timestamps in distinct.
+		var digits [distinctBlockValues]uint16
+		for index, timestamp := range w.block.findDistinct(block) {
+			// The search is bounded, since a timestamp may also be listed twice.
+			number := slices.Index(distinct[:min(len(distinct), distinctBlockValues)], timestamp)
+			if number < 0 {
+				number, distinct = len(distinct), append(distinct, timestamp)
+			}
+			numbers[index], digits[index] = number, ','|('0'+uint16(number))<<8
 		}
-		if index < 10 {
-			text = append(text, ',', '0'+byte(index))
-		} else {
-			text = strconv.AppendInt(append(text, ','), int64(index), 10)
+		indexes := w.block.indexes[:len(block)]
+		if len(distinct) > 10 {
+			for _, index := range indexes {
+				text = strconv.AppendInt(append(text, ','), int64(numbers[index]), 10)
+			}
+			continue
 		}
+		text = slices.Grow(text, 2*distinctBlockValues)
+		added := (*[2 * distinctBlockValues]byte)(text[len(text):cap(text)])
+		for position := 0; position < len(indexes) && position < distinctBlockValues; position++ {
+			binary.LittleEndian.PutUint16(added[2*position:], digits[indexes[position]%distinctBlockValues])
+		}
+		text = text[:len(text)+2*len(block)]
 	}
 	w.distinct, w.indexText = distinct, text
+}
+
+// viewBytes returns the memory of elements.
+func viewBytes(elements []int64) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), 8*len(elements))
 }
 
 func (w *compactWriter) appendTypes(kinds []row.Kind) {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"unique"
 
 	"github.com/juniper-grid/sensorlog/internal/api/compactanswer"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -33,12 +34,15 @@ func generateSources(random *rand.Rand, nameCount int) []query.LatestReadings {
 		}
 		first, timestampCount := random.IntN(2)*random.IntN(nameCount), 1+random.Int64N(1<<random.IntN(10))
 		for number := first; number < first+nameCount; number++ {
-			if number == first || random.IntN(20) > 0 {
+			if number == first || random.IntN(20) > 0 || index%3 == 0 {
 				source.Names = wire.AppendBytes(source.Names, fmt.Append(nil, prefix, number))
 				source.Timestamps = append(source.Timestamps, 1.7e18-random.Int64N(timestampCount)*1e16)
 				source.Values.Append(convertValue(values[random.IntN(len(values))].value))
 				ordinal++
 			}
+		}
+		if random.IntN(3) > 0 {
+			source.SharedNames = unique.Make(string(source.Names)).Value()
 		}
 	}
 	return sources

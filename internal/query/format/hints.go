@@ -18,7 +18,7 @@ const (
 )
 
 func hintPhrase(compressor *gzipstream.Encoder, key uint64, start, end int) {
-	compressor.AddHint(start, end, compressor.RecordPhrase(key, start))
+	compressor.AddHint(start, end, int(compressor.RecordPhrase(key, uint32(start))))
 }
 
 // hintSeriesStart covers the text from start up to end, which has a name, labels of labelBytes and the start of the timestamps.
@@ -51,58 +51,55 @@ func hintTimestamps(compressor *gzipstream.Encoder, piece []byte, texts *valueTe
 	}
 }
 
-// hashText reads at least 8 bytes of text, and up to 24 of its first length.
-func hashText(text []byte, length int) uint64 {
-	if length < 8 {
-		return binary.LittleEndian.Uint64(text[:8]) << (8 * (8 - length) & 63)
-	}
-	middle := (length - 8) / 2
-	return binary.LittleEndian.Uint64(text[:8]) ^ bits.RotateLeft64(binary.LittleEndian.Uint64(text[middle:middle+8]), 21) ^
-		bits.RotateLeft64(binary.LittleEndian.Uint64(text[length-8:length]), 43)
-}
+// nameKeyBytes is how much of the text up to the end of a name makes its key.
+const nameKeyBytes = 24
 
-// hintBlock covers the count series that joinBlock has written from start up to end, with the given padded names.
+// hintBlock covers the series that joinBlock has written to piece from the offset start on, with the given names and timestamps.
 // A series repeats the name of one in an earlier source, and the labels and the timestamp of one in its own.
-func (p *SeriesPrinter) hintBlock(start, end int, names []byte, count int) {
+// After a name with escapes the hints miss their text, and a piece with many of those gets the general compressor.
+func (p *SeriesPrinter) hintBlock(piece []byte, start int, names []byte, timestamps []int64) {
 	compressor, layout := p.Compressor, &p.layout
-	leadBytes, beforeValueBytes := len(layout.AfterValue), len(layout.BeforeValue)
-	expectedBytes := len(names) + count*(len(layout.BeforeName)-1+len(layout.AfterName)+beforeValueBytes+leadBytes)
-	for index := range count {
-		expectedBytes += int(p.timestamps.lengths[index] + p.values.lengths[index])
-	}
-	if end-start != expectedBytes { // A name has escapes.
-		return
-	}
 	compressor.MarkStructured()
-	timestamps := p.timestamps.text[:cap(p.timestamps.text)]
-	names = names[:cap(names)]
-	offset, seriesBytes, previousLabels := start, p.seriesBytes, 0
-	for index := range count {
-		nameBytes := int(names[0])
+	hints := compressor.AddHints(2 * len(timestamps))
+	// Short loops keep their variables in registers. The first hint of a series starts with the end of the previous one.
+	frameBytes, middleBytes := uint32(len(layout.AfterValue)+len(layout.BeforeName)), uint32(len(layout.AfterName)+len(layout.BeforeValue))
+	offset, nameOffset := uint32(start-len(layout.AfterValue)), 0
+	for index := range len(timestamps) {
+		nameBytes := names[nameOffset]
 		if nameBytes >= 0x80 { // Its length takes two bytes.
-			return
+			clear(hints[2*index:])
+			hints, timestamps = hints[:2*index], timestamps[:index]
+			break
 		}
-		labels := offset + len(layout.BeforeName) + nameBytes
-		distance := compressor.RecordPhrase(hashText(names[1:], nameBytes), offset)
-		if distance > gzipstream.MaxDistance {
-			distance = seriesBytes
-		}
-		compressor.AddHint(max(offset-leadBytes, 0), labels, distance)
-		timestampBytes := int(p.timestamps.lengths[index])
-		value := labels + len(layout.AfterName) + timestampBytes + beforeValueBytes
-		distance = compressor.RecordPhrase(hashText(timestamps[p.timestamps.offsets[index]:], timestampBytes), labels)
-		if distance <= labels-start {
-			compressor.AddHint(labels, value, distance)
-		} else { // The timestamp is new in this block.
-			distance = compressor.RecordPhrase(labelsPhrase, labels)
-			if index > 0 {
-				distance = labels - previousLabels
-			}
-			compressor.AddHint(labels, value, distance)
-			hintPhrase(compressor, firstColumnPhrase, value-beforeValueBytes, value)
-		}
-		seriesBytes = value + int(p.values.lengths[index]) + leadBytes - offset
-		offset, previousLabels, names = offset+seriesBytes, labels, names[1+nameBytes:]
+		labels := offset + frameBytes + uint32(nameBytes)
+		value := labels + middleBytes + p.timestamps.lengths[uint(index)%blockValues]
+		pair := hints[2*index : 2*index+2]
+		pair[0].Start, pair[0].End, pair[1].Start, pair[1].End = offset, labels, labels, value
+		offset, nameOffset = value+p.values.lengths[uint(index)%blockValues], nameOffset+1+int(nameBytes)
 	}
-	p.seriesBytes = seriesBytes
+	previous := p.lastSeriesStart
+	for index := 0; index < len(hints); index += 2 {
+		name := &hints[index]
+		text := (*[nameKeyBytes]byte)(piece[max(int(name.End), nameKeyBytes)-nameKeyBytes:][:nameKeyBytes])
+		key := binary.LittleEndian.Uint64(text[:]) + 3*binary.LittleEndian.Uint64(text[8:]) + 5*binary.LittleEndian.Uint64(text[16:])
+		distance := compressor.RecordPhrase(key^key>>32, name.Start)
+		if distance > gzipstream.MaxDistance {
+			distance = name.Start - previous
+		}
+		name.Distance, previous = distance, name.Start
+	}
+	p.lastSeriesStart = previous
+	previous = p.lastLabelsStart
+	for index, timestamp := range timestamps {
+		labels := &hints[2*index+1]
+		distance := compressor.RecordPhrase(uint64(timestamp), labels.Start)
+		if distance > labels.Start-uint32(start) { // The timestamp is new in this block.
+			distance = labels.Start - previous
+		}
+		labels.Distance, previous = distance, labels.Start
+	}
+	p.lastLabelsStart = previous
+	if len(hints) > 0 && start < len(layout.AfterValue) {
+		hints[0].Start = 0
+	}
 }

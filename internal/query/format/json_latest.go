@@ -26,8 +26,9 @@ type SeriesPrinter struct {
 	names              []byte
 	timestamps, values valueTexts
 	// Compressor, unless nil, gets hints. The text must then be appended to the piece that it compresses next.
-	Compressor  *gzipstream.Encoder
-	seriesBytes int // The length of the last hinted series.
+	Compressor *gzipstream.Encoder
+	// The offsets in their piece of the last hinted series, and of its labels.
+	lastSeriesStart, lastLabelsStart uint32
 }
 
 // ResetLayout returns the printer's layout with empty pieces, to which the caller appends.
@@ -59,6 +60,9 @@ func (p *SeriesPrinter) dropLargeBuffers() {
 	}
 }
 
+// noTimestamps stands for those of series that are printed without one.
+var noTimestamps [blockValues]int64
+
 // AppendSamples appends a series for each of names, which are encoded like a catalog.NameList, with the numbers
 // [start, end) of values. It prints no timestamps, and no quotes around a number that is not finite.
 func (p *SeriesPrinter) AppendSamples(dst, names []byte, values *codec.Column, start, end int) []byte {
@@ -76,16 +80,16 @@ func (p *SeriesPrinter) AppendSamples(dst, names []byte, values *codec.Column, s
 				texts.lengths[index] -= 2
 			}
 		}
-		dst, names = p.appendBlock(dst, names, count)
+		dst, names = p.appendBlock(dst, names, noTimestamps[:count])
 	}
 	return dst
 }
 
-// appendBlock appends the count series whose timestamps and values were printed last, and returns the names after theirs.
-func (p *SeriesPrinter) appendBlock(dst, names []byte, count int) (extended, remainingNames []byte) {
-	extended, remainingNames = p.joinBlock(dst, names, count)
-	if p.Compressor != nil {
-		p.hintBlock(len(dst), len(extended), names[:len(names)-len(remainingNames)], count)
+// appendBlock appends the series whose timestamps and values were printed last, and returns the names after theirs.
+func (p *SeriesPrinter) appendBlock(dst, names []byte, timestamps []int64) (extended, remainingNames []byte) {
+	extended, remainingNames = p.joinBlock(dst, names, len(timestamps))
+	if p.Compressor != nil && len(extended) >= nameKeyBytes {
+		p.hintBlock(extended, len(dst), names, timestamps)
 	}
 	return extended, remainingNames
 }
@@ -128,7 +132,7 @@ func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
 		end := min(start+blockValues, len(readings.Timestamps))
 		printer.timestamps.printTimestamps(readings.Timestamps[start:end], &w.table)
 		printer.values.printValues(&readings.Values, start, end)
-		w.buffer, names = printer.appendBlock(w.buffer, names, end-start)
+		w.buffer, names = printer.appendBlock(w.buffer, names, readings.Timestamps[start:end])
 	}
 	if readings.FirstOrdinal == 1 {
 		copy(w.buffer, jsonStart)

@@ -146,6 +146,11 @@ func (v *valueTexts) appendBlock(dst []byte, count int, isContinued bool) []byte
 		dst[offset] = ','
 		offset++
 	}
+	if hasKernels {
+		if textBytes := joinElements(&dst[offset], v, count); textBytes > 0 {
+			return dst[:offset+textBytes-1]
+		}
+	}
 	for index, length := range v.lengths[:count] {
 		source := text[v.offsets[index]:]
 		if length < copyBlockBytes {

@@ -281,3 +281,84 @@ refuse:
 	MOVQ $0, nameBytes+40(FP)
 	VZEROUPPER
 	RET
+
+// func joinElements(dst *byte, texts *valueTexts, count int) (textBytes int)
+TEXT ·joinElements(SB), NOSPLIT, $0-32
+	MOVQ dst+0(FP), DI
+	MOVQ texts+8(FP), SI
+	MOVQ count+16(FP), BX
+	MOVQ valueTexts_text(SI), R10
+	XORL DX, DX
+
+next:
+	MOVL    valueTexts_offsets(SI)(DX*4), AX
+	MOVL    valueTexts_lengths(SI)(DX*4), CX
+	CMPL    CX, $const_copyBlockBytes
+	JAE     refuse
+	VMOVDQU (R10)(AX*1), Y0
+	VMOVDQU Y0, (DI)
+	MOVB    $',', (DI)(CX*1)
+	LEAQ    1(DI)(CX*1), DI
+	INCQ    DX
+	CMPQ    DX, BX
+	JB      next
+	SUBQ    dst+0(FP), DI
+	MOVQ    DI, textBytes+24(FP)
+	VZEROUPPER
+	RET
+
+refuse:
+	MOVQ $0, textBytes+24(FP)
+	VZEROUPPER
+	RET
+
+// LOAD_GROUP loads the words at offset that the low bits of K1 select, and shifts those bits out.
+#define LOAD_GROUP(offset, group) \
+	VMOVDQU64.Z offset(SI), K1, group; \
+	KSHIFTRQ    $8, K1, K1
+
+// COMPARE_GROUPS sets the low 16 bits of mask to the words of two groups that equal Z8.
+#define COMPARE_GROUPS(low, high, mask) \
+	VPCMPEQQ low, Z8, K6;  \
+	VPCMPEQQ high, Z8, K7; \
+	KUNPCKBW K6, K7, mask
+
+// func findDistinctWords(dst *distinctTimestamps, timestamps *int64, count int) (distinctCount int)
+TEXT ·findDistinctWords(SB), NOSPLIT, $0-32
+	MOVQ  dst+0(FP), DI
+	MOVQ  timestamps+8(FP), SI
+	MOVQ  count+16(FP), AX
+	MOVQ  $-1, BX
+	BZHIQ AX, BX, BX // The words without an index.
+	KMOVQ BX, K1
+	LOAD_GROUP(0, Z0)
+	LOAD_GROUP(64, Z1)
+	LOAD_GROUP(128, Z2)
+	LOAD_GROUP(192, Z3)
+	LOAD_GROUP(256, Z4)
+	LOAD_GROUP(320, Z5)
+	LOAD_GROUP(384, Z6)
+	LOAD_GROUP(448, Z7)
+	XORL  CX, CX
+
+next:
+	TZCNTQ       BX, AX
+	MOVQ         (SI)(AX*8), DX
+	VPBROADCASTQ (SI)(AX*8), Z8
+	MOVQ         DX, distinctTimestamps_values(DI)(CX*8)
+	COMPARE_GROUPS(Z0, Z1, K2)
+	COMPARE_GROUPS(Z2, Z3, K3)
+	COMPARE_GROUPS(Z4, Z5, K4)
+	COMPARE_GROUPS(Z6, Z7, K5)
+	KUNPCKWD     K2, K3, K2
+	KUNPCKWD     K4, K5, K4
+	KUNPCKDQ     K2, K4, K2
+	VPBROADCASTB CX, K2, Z9
+	INCQ         CX
+	KMOVQ        K2, AX
+	ANDNQ        BX, AX, BX
+	JNZ          next
+	VMOVDQU64    Z9, distinctTimestamps_indexes(DI)
+	MOVQ         CX, distinctCount+24(FP)
+	VZEROUPPER
+	RET

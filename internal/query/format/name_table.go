@@ -2,18 +2,23 @@ package format
 
 import (
 	"strconv"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 const (
-	nameSlotCount = 4096
+	nameSlotCount  = 4096
+	knownListBits  = 6
+	knownListCount = 1 << knownListBits
 	// The table starts again after a source with new names past maxTableNames or maxTableBytes.
-	maxTableNames = nameSlotCount / 2
-	maxTableBytes = 64 << 10
+	maxTableNames    = nameSlotCount / 2
+	maxTableBytes    = 64 << 10
+	maxKnownRunBytes = 1 << 10
 )
 
 // nameTable numbers the field names of a compact answer in the order in which they first appear. The sources of one model
@@ -26,11 +31,38 @@ type nameTable struct {
 	// slots is a hash table with linear probing. Each holds 0, or the index of one of the first maxTableNames names plus 1.
 	slots          [nameSlotCount]uint16
 	runs, newNames []byte
+	// known holds the runs of recent immutable lists, by their address. Most sources of a model share one list.
+	known [knownListCount]knownList
+}
+
+type knownList struct {
+	names string // It keeps the address from being reused.
+	runs  []byte
 }
 
 func (t *nameTable) reset(firstNumber int) {
 	t.firstNumber, t.encoded, t.offsets, t.indexes = firstNumber, t.encoded[:0], append(t.offsets[:0], 0), append(t.indexes[:0], 0)
 	clear(t.slots[:])
+	for index := range t.known {
+		t.known[index].names = ""
+	}
+}
+
+// encodeList is encodeNames for the names of readings.
+func (t *nameTable) encodeList(readings *query.LatestReadings) (runs, newNames []byte) {
+	names := readings.SharedNames
+	if names == "" {
+		return t.encodeNames(readings.Names)
+	}
+	known := &t.known[uint64(uintptr(unsafe.Pointer(unsafe.StringData(names))))*0x9e3779b97f4a7c15>>(64-knownListBits)]
+	if unsafe.StringData(known.names) == unsafe.StringData(names) && len(known.names) == len(names) {
+		return known.runs, nil
+	}
+	runs, newNames = t.encodeNames(readings.Names)
+	if len(runs) <= maxKnownRunBytes {
+		known.names, known.runs = names, append(known.runs[:0], runs...)
+	}
+	return runs, newNames
 }
 
 // encodeNames returns the runs of numbers that make up names, and the names that get the next numbers, as JSON

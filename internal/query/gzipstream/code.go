@@ -14,8 +14,9 @@ const (
 	minMatchBytes       = 3
 	maxMatchBytes       = 258
 	// MaxDistance is the greatest distance at which a repetition is used.
-	MaxDistance = 32 << 10
-	minDistance = 3 // The two lesser ones would need a branch.
+	MaxDistance      = 32 << 10
+	distanceCodeBits = 5
+	minDistance      = 3 // The two lesser ones would need a branch.
 )
 
 // numberCharacters have codes of 4 bits, and differ in their low 4 bits. So a vector instruction translates 16 at a time.
@@ -87,9 +88,9 @@ func buildTables() (built codeTables) {
 	built.lengths[maxMatchBytes] = literals[literalSymbolCount-1]
 	distanceLengths := make([]int, distanceSymbolCount)
 	for symbol := range distanceLengths {
-		distanceLengths[symbol] = 5
+		distanceLengths[symbol] = distanceCodeBits
 	}
-	distanceLengths[13], distanceLengths[14] = 4, 4 // The distances from 97 to 192 bytes, which reach the previous series.
+	distanceLengths[0], distanceLengths[1] = 4, 4 // They complete the code, and are never used.
 	copy(built.distances[:], assignCodes(distanceLengths))
 	for _, character := range []byte(numberCharacters) {
 		built.numberCharacters[character&15], built.numberCodes[character&15] = character, byte(literals[character])

@@ -6,7 +6,6 @@ package gzipstream
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"math/bits"
 	"slices"
 	"sync"
@@ -25,12 +24,12 @@ const (
 // gzipHeader has no name, no time and no operating system.
 var gzipHeader = []byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff}
 
-// hint says that the text from start up to end probably repeats what lies distance bytes before it.
-type hint struct{ start, end, distance uint32 }
+// Hint says that the text from the offset Start up to End probably repeats what lies Distance bytes before it.
+type Hint struct{ Start, End, Distance uint32 }
 
 // Encoder builds one gzip stream. Hints are only advice: the stream is right whatever they say.
 type Encoder struct {
-	hints []hint // Of the next piece.
+	hints []Hint // Of the next piece.
 	// isStructured means that the next piece is mostly hinted text and numbers.
 	isStructured bool
 	// phrases holds the last offset of each phrase, plus base. That grows by more than MaxDistance between pieces.
@@ -78,16 +77,22 @@ func (e *Encoder) MarkStructured() { e.isStructured = true }
 // AddHint says that the next piece, from the offset start up to end, probably repeats what lies distance bytes before.
 // As much of that is used as does. The hints of a piece should ascend.
 func (e *Encoder) AddHint(start, end, distance int) {
-	e.hints = append(e.hints, hint{uint32(start), uint32(end), uint32(distance)})
+	e.hints = append(e.hints, Hint{uint32(start), uint32(end), uint32(distance)})
+}
+
+// AddHints adds count hints, which the caller must set.
+func (e *Encoder) AddHints(count int) []Hint {
+	e.hints = slices.Grow(e.hints, count)[:len(e.hints)+count]
+	return e.hints[len(e.hints)-count:]
 }
 
 // RecordPhrase notes that the phrase with the given key starts at offset in the next piece. It returns the likely
 // distance to its previous occurrence there, or more than MaxDistance.
-func (e *Encoder) RecordPhrase(key uint64, offset int) (distance int) {
+func (e *Encoder) RecordPhrase(key uint64, offset uint32) (distance uint32) {
 	slot := &e.phrases[key*0x9e3779b97f4a7c15>>(64-phraseSlotBits)]
 	previous := *slot
-	*slot = e.base + uint32(offset)
-	return int(*slot - previous)
+	*slot = e.base + offset
+	return *slot - previous
 }
 
 // SkipPiece drops the hints of a piece that is not compressed.
@@ -102,7 +107,7 @@ func (e *Encoder) CompressPiece(text []byte, isLast bool) {
 		e.hasStarted = true
 		e.output = append(e.output, gzipHeader...)
 	}
-	e.checksum = crc32.Update(e.checksum, crc32.IEEETable, text)
+	e.checksum = updateChecksum(e.checksum, text)
 	e.textBytes += uint32(len(text))
 	if len(text) > 0 && (!e.isStructured || !e.tryFixedCode(text)) {
 		general := generalPool.Get().(*flate.Writer)
@@ -154,10 +159,10 @@ func (e *Encoder) tryFixedCode(text []byte) (isCompressed bool) {
 }
 
 // writeText writes text up to the start of the last hint.
-func (w *bitWriter) writeText(text []byte, hints []hint) {
+func (w *bitWriter) writeText(text []byte, hints []Hint) {
 	offset := 0
 	for _, current := range hints {
-		start, end, distance := min(int(current.start), len(text)), min(int(current.end), len(text)), int(current.distance)
+		start, end, distance := min(int(current.Start), len(text)), min(int(current.End), len(text)), int(current.Distance)
 		if start > offset {
 			w.writeLiterals(text[offset:start])
 			offset = start

@@ -16,8 +16,21 @@
 	ADDQ  count, DI;        \
 	ANDL  $7, R9
 
+// WRITE_NUMBERS appends the codes of the next CX characters, from AX and DX. A branch on their number would often be mispredicted.
+#define WRITE_NUMBERS \
+	ADDQ    CX, R10;    \
+	SHLL    $2, CX;     \
+	MOVL    $56, BX;    \
+	CMPL    CX, BX;     \
+	CMOVLCS CX, BX;     \
+	SUBL    BX, CX;     \
+	BZHIQ   BX, AX, AX; \
+	BZHIQ   CX, DX, DX; \
+	WRITE_BITS(AX, BX); \
+	WRITE_BITS(DX, CX)
+
 // DI is the output, R8 the pending bits and R9 their number. SI is the text, R10 the offset in it, R11 the hint and R15 the tables.
-// func encodeText(writer *bitWriter, tables *codeTables, text []byte, hints []hint)
+// func encodeText(writer *bitWriter, tables *codeTables, text []byte, hints []Hint)
 TEXT ·encodeText(SB), NOSPLIT, $8-64
 	MOVQ         writer+0(FP), AX
 	MOVQ         bitWriter_bytes(AX), DI
@@ -28,53 +41,55 @@ TEXT ·encodeText(SB), NOSPLIT, $8-64
 	MOVQ         text_base+16(FP), SI
 	MOVQ         hints_base+40(FP), R11
 	MOVQ         hints_len+48(FP), AX
-	IMULQ        $hint__size, AX
+	IMULQ        $Hint__size, AX
 	ADDQ         R11, AX
 	MOVQ         AX, limit-8(SP)
 	XORL         R10, R10
-	VMOVDQU      codeTables_numberCharacters(R15), X4
-	VMOVDQU      codeTables_numberCodes(R15), X5
+	VBROADCASTI128 codeTables_numberCharacters(R15), Y4
+	VBROADCASTI128 codeTables_numberCodes(R15), Y5
 	MOVL         $0x1001, AX
 	VMOVD        AX, X6
-	VPBROADCASTW X6, X6
+	VPBROADCASTW X6, Y6
 
 nextHint:
-	MOVL    hint_start(R11), R12
+	PREFETCHT0 1024(SI)(R10*1)
+	PREFETCHT0 1088(SI)(R10*1)
+	MOVL    Hint_Start(R11), R12
 	CMPQ    R12, text_len+24(FP)
 	CMOVQHI text_len+24(FP), R12
 	CMPQ    R10, R12
 	JAE     match
 
 literals:
-	// CX becomes the number of characters to write, up to 14, and AX their codes if they are all number characters.
+	// CX becomes the number of characters to write, up to 28. If they are all number characters, AX and DX get the codes of 14 each.
 	// A lookup turns a byte with the high bit into zero, and finds no zero for a zero, so only those equal their lookup.
-	MOVQ       R12, CX
-	SUBQ       R10, CX
-	MOVL       $14, AX
-	CMPQ       CX, AX
-	CMOVQHI    AX, CX
-	VMOVDQU    (SI)(R10*1), X0
-	VPSHUFB    X0, X4, X1
-	VPCMPEQB   X0, X1, X1
-	VPMOVMSKB  X1, BX
-	VPSHUFB    X0, X5, X0
-	VPMADDUBSW X6, X0, X0
-	VPACKUSWB  X0, X0, X0
-	VMOVQ      X0, AX
-	NOTL       BX
-	BZHIL      CX, BX, BX
-	JNZ        otherLiterals
-	ADDQ       CX, R10
-	SHLL       $2, CX
-	BZHIQ      CX, AX, AX
-	WRITE_BITS(AX, CX)
+	MOVQ         R12, CX
+	SUBQ         R10, CX
+	MOVL         $28, AX
+	CMPQ         CX, AX
+	CMOVQHI      AX, CX
+	VMOVDQU      (SI)(R10*1), Y0
+	VPSHUFB      Y0, Y4, Y1
+	VPCMPEQB     Y0, Y1, Y1
+	VPMOVMSKB    Y1, BX
+	VINSERTI128  $1, 14(SI)(R10*1), Y0, Y0
+	VPSHUFB      Y0, Y5, Y0
+	VPMADDUBSW   Y6, Y0, Y0
+	VPACKUSWB    Y0, Y0, Y0
+	VMOVQ        X0, AX
+	VEXTRACTI128 $1, Y0, X0
+	VMOVQ        X0, DX
+	NOTL         BX
+	BZHIL        CX, BX, BX
+	JNZ          otherLiterals
+	WRITE_NUMBERS
 	CMPQ       R10, R12
 	JB         literals
 
 match:
 	// R12 is the end of the hint, R13 its distance, and R14 the limit of the length in CX.
-	MOVL    hint_end(R11), R12
-	MOVL    hint_distance(R11), R13
+	MOVL    Hint_End(R11), R12
+	MOVL    Hint_Distance(R11), R13
 	CMPQ    R12, text_len+24(FP)
 	CMOVQHI text_len+24(FP), R12
 	LEAQ    -const_minDistance(R13), AX
@@ -118,35 +133,29 @@ matchedAll:
 	JB   endHint
 	ADDQ R14, R10
 
-	// AX becomes the code of the distance with its extra bits, and CX its length.
-	MOVL  hint_distance(R11), R13
-	LEAL  -1(R13), DX
-	BSRL  DX, CX
-	DECL  CX
-	SHRXL CX, DX, AX
-	BZHIL CX, DX, DX
-	LEAL  (AX)(CX*2), AX
-	MOVL  codeTables_distances(R15)(AX*4), AX
-	MOVL  AX, BX
-	SHRL  $24, BX
-	ANDL  $0xffffff, AX
-	SHLXL BX, DX, DX
-	ORL   DX, AX
-	ADDL  BX, CX
-
-	MOVL  codeTables_lengths(R15)(R14*4), DX
-	MOVL  DX, BX
-	SHRL  $24, BX
-	ANDL  $0xffffff, DX
-	SHLXQ BX, AX, AX
-	ORQ   DX, AX
-	ADDL  BX, CX
+	// AX becomes the code of the distance with its CX extra bits, and then follows that of the length.
+	MOVL    Hint_Distance(R11), R13
+	LEAL    -1(R13), DX
+	LZCNTL  DX, BX
+	MOVL    $30, CX
+	SUBL    BX, CX
+	SHRXL   CX, DX, AX
+	BZHIL   CX, DX, DX
+	LEAL    (AX)(CX*2), AX
+	SHLL    $const_distanceCodeBits, DX
+	MOVBLZX codeTables_distances(R15)(AX*4), AX
+	ORL     DX, AX
+	MOVBLZX codeTables_lengths+3(R15)(R14*4), BX
+	MOVWLZX codeTables_lengths(R15)(R14*4), DX
+	SHLXL   BX, AX, AX
+	ORL     DX, AX
+	LEAL    const_distanceCodeBits(CX)(BX*1), CX
 	WRITE_BITS(AX, CX)
 	CMPQ  R14, $const_maxMatchBytes
 	JEQ   continueMatch
 
 endHint:
-	ADDQ $hint__size, R11
+	ADDQ $Hint__size, R11
 	CMPQ R11, limit-8(SP)
 	JB   nextHint
 	MOVQ writer+0(FP), AX
@@ -162,10 +171,7 @@ otherLiterals:
 	TZCNTL BX, CX
 	BSRL   BX, BX
 	LEAQ   1(R10)(BX*1), R14
-	ADDQ   CX, R10
-	SHLL   $2, CX
-	BZHIQ  CX, AX, AX
-	WRITE_BITS(AX, CX)
+	WRITE_NUMBERS
 
 singleLiteral:
 	MOVBLZX (SI)(R10*1), AX
@@ -180,3 +186,38 @@ singleLiteral:
 	CMPQ    R10, R12
 	JB      literals
 	JMP     match
+
+#define FOLD(offset, accumulator) \
+	VPCLMULQDQ $0x00, Z4, accumulator, Z5;          \
+	VPCLMULQDQ $0x11, Z4, accumulator, accumulator; \
+	VPTERNLOGQ $0x96, offset(SI), Z5, accumulator
+
+// func foldText(residue *[256]byte, state uint32, text []byte, factors *[2]uint64)
+TEXT ·foldText(SB), NOSPLIT, $0-48
+	MOVQ            text_base+16(FP), SI
+	MOVQ            text_len+24(FP), CX
+	MOVQ            factors+40(FP), AX
+	VBROADCASTI32X4 (AX), Z4
+	MOVL            state+8(FP), AX
+	VMOVD           AX, X0
+	VPXORQ          (SI), Z0, Z0
+	VMOVDQU64       64(SI), Z1
+	VMOVDQU64       128(SI), Z2
+	VMOVDQU64       192(SI), Z3
+	LEAQ            -const_foldBytes(SI)(CX*1), CX
+
+fold:
+	ADDQ      $const_foldBytes, SI
+	FOLD(0, Z0)
+	FOLD(64, Z1)
+	FOLD(128, Z2)
+	FOLD(192, Z3)
+	CMPQ      SI, CX
+	JB        fold
+	MOVQ      residue+0(FP), DI
+	VMOVDQU64 Z0, (DI)
+	VMOVDQU64 Z1, 64(DI)
+	VMOVDQU64 Z2, 128(DI)
+	VMOVDQU64 Z3, 192(DI)
+	VZEROUPPER
+	RET

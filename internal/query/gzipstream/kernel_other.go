@@ -2,6 +2,8 @@
 
 package gzipstream
 
-var hasKernel = false
+var hasKernel, hasWideKernel bool
 
-func encodeText(*bitWriter, *codeTables, []byte, []hint) { panic("encodeText requires hasKernel") }
+func encodeText(*bitWriter, *codeTables, []byte, []Hint) { panic("encodeText requires hasKernel") }
+
+func foldText(*[foldBytes]byte, uint32, []byte, *[2]uint64) { panic("foldText requires hasWideKernel") }

@@ -97,6 +97,7 @@ func (b *LatestBatch) readSource(dst *LatestReadings, index int) {
 	source := &b.sources[index]
 	dst.Key = b.text[source.keyStart:source.keyEnd]
 	dst.Names = unsafe.Slice(unsafe.StringData(string(source.names)), len(source.names))
+	dst.SharedNames = string(source.names)
 	dst.Timestamps = b.timestamps[source.start:source.end]
 	dst.Values.Bits = b.bits[source.start:source.end]
 	dst.Values.Kinds = b.kinds[source.start:source.end]

@@ -43,9 +43,11 @@ type BucketsVisitor func(series *Series, buckets []aggregate.Bucket) error
 type LatestReadings struct {
 	FirstOrdinal int // The Series.Ordinal of the first name.
 	Key          []byte
-	Names        []byte  // Encoded like a catalog.NameList. Read them with row.NextName.
-	Timestamps   []int64 // One per name, like Values.
-	Values       codec.Column
+	Names        []byte // Encoded like a catalog.NameList. Read them with row.NextName.
+	// SharedNames is empty, or equals Names and outlasts the call. Equal lists then tend to share their address.
+	SharedNames string
+	Timestamps  []int64 // One per name, like Values.
+	Values      codec.Column
 }
 
 // A LatestVisitor is like a ReadingsVisitor, for latest readings.
