@@ -128,6 +128,7 @@ func TestReadErrorsNameTheirCause(t *testing.T) {
 		`readings?match[]=power&start=1700000000000`:                             "400 Unix seconds",
 		`readings?match[]=power&start=2&end=1`:                                   "400 before start",
 		`readings?match[]=power&format=xml`:                                      "400 unknown format",
+		`readings?match[]=power&format=compact`:                                  "400 only to /api/v1/latest",
 		`readings?match[]=power&precision=m`:                                     "400 precision is",
 		`latest?match[]=power&consistency=any`:                                   "400 consistency is",
 		`latest?match[]=power&max_series=1`:                                      "422 max_series = 1",

@@ -57,7 +57,7 @@ type worker struct {
 func newWorker(ctx context.Context, owner *execution) *worker {
 	w := &worker{execution: owner, ctx: ctx, pacer: resources.Pacer{Account: owner.account}, output: pages.SeriesLock{Semaphore: owner.outputSemaphore}}
 	w.encoder.Emit = w.emitPage
-	w.encoder.IsPacked = owner.plan.PacksPages
+	w.encoder.IsPacked, w.encoder.EditsNames = owner.plan.PacksPages, !owner.plan.NeedsWholeNames
 	w.buffers.Account = owner.account
 	if owner.plan.Evaluation != nil {
 		w.aggregator = newAggregator(w)

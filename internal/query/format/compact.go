@@ -126,7 +126,7 @@ func (w *compactWriter) hintSince(phrase uint64, start int) {
 func (w *compactWriter) indexTimestamps(timestamps []int64) {
 	distinct, text := w.distinct[:0], w.indexText[:0]
 	if bytes.Equal(viewBytes(timestamps[1:]), viewBytes(timestamps[:len(timestamps)-1])) {
-		w.distinct = append(distinct, timestamps[0])
+		w.distinct = append(w.distinct[:0], timestamps[0])
 		return
 	}
 	for block := range slices.Chunk(timestamps, distinctBlockValues) {

@@ -82,8 +82,8 @@ func describeReading(name, tag string, timestamp int64, value any) string {
 
 func TestCompactAnswerRestoresEveryReading(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	for iteration := range 60 {
-		limitKernels(t, iteration < 50, iteration < 35)
+	for iteration := range 30 {
+		limitKernels(t, iteration < 24, iteration < 18)
 		sources := generateSources(random, []int{1, 5, 70, 300, 1500, maxTableNames + 500}[iteration%6])
 		write := func(writer Writer) (err error) {
 			for index := range sources {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 )
 
@@ -51,8 +53,12 @@ func hintTimestamps(compressor *gzipstream.Encoder, piece []byte, texts *valueTe
 	}
 }
 
-// nameKeyBytes is how much of the text up to the end of a name makes its key.
-const nameKeyBytes = 24
+const (
+	// nameKeyBytes is how much of the text up to the end of a name makes its key.
+	nameKeyBytes = 24
+	// firstSeriesHints is the number of hints for the first series of a block. The others have two.
+	firstSeriesHints = 4
+)
 
 // hintBlock covers the series that joinBlock has written to piece from the offset start on, with the given names and timestamps.
 // A series repeats the name of one in an earlier source, and the labels and the timestamp of one in its own.
@@ -60,11 +66,13 @@ const nameKeyBytes = 24
 func (p *SeriesPrinter) hintBlock(piece []byte, start int, names []byte, timestamps []int64) {
 	compressor, layout := p.Compressor, &p.layout
 	compressor.MarkStructured()
-	hints := compressor.AddHints(2 * len(timestamps))
+	added := compressor.AddHints(firstSeriesHints - 2 + 2*len(timestamps))
+	hints := added[firstSeriesHints-2:]
+	clear(added[:firstSeriesHints])
 	// Short loops keep their variables in registers. The first hint of a series starts with the end of the previous one.
 	frameBytes, middleBytes := uint32(len(layout.AfterValue)+len(layout.BeforeName)), uint32(len(layout.AfterName)+len(layout.BeforeValue))
 	offset, nameOffset := uint32(start-len(layout.AfterValue)), 0
-	for index := range len(timestamps) {
+	for index := range timestamps {
 		nameBytes := names[nameOffset]
 		if nameBytes >= 0x80 { // Its length takes two bytes.
 			clear(hints[2*index:])
@@ -99,7 +107,31 @@ func (p *SeriesPrinter) hintBlock(piece []byte, start int, names []byte, timesta
 		labels.Distance, previous = distance, labels.Start
 	}
 	p.lastLabelsStart = previous
-	if len(hints) > 0 && start < len(layout.AfterValue) {
-		hints[0].Start = 0
+	if len(hints) > 0 {
+		p.hintFirstSeries(piece, start, (*[firstSeriesHints]gzipstream.Hint)(added))
+		p.lastLabelsEnd = previous + uint32(len(layout.AfterName))
+	}
+}
+
+// hintFirstSeries replaces the two hints of a block's first series, which are the last of hints. Its labels have not occurred yet.
+// They end like those of the previous source, and begin like those or, if each sensor is a source, like those of an earlier turbine.
+func (p *SeriesPrinter) hintFirstSeries(piece []byte, start int, hints *[firstSeriesHints]gzipstream.Hint) {
+	name, labels := hints[firstSeriesHints-2], hints[firstSeriesHints-1]
+	if start < len(p.layout.AfterValue) {
+		name.Start = 0
+	}
+	end := labels.Start + uint32(len(p.layout.AfterName))
+	suffix, distance := end, end-p.lastLabelsEnd
+	for distance <= labels.Start && suffix > labels.Start && piece[suffix-1] == piece[suffix-1-distance] {
+		suffix--
+	}
+	earlier := p.Compressor.RecordPhrase(xxh3.Hash(piece[labels.Start:suffix]), labels.Start)
+	if earlier > gzipstream.MaxDistance {
+		earlier = labels.Distance
+	}
+	beforeValue := labels.End - uint32(len(p.layout.BeforeValue))
+	*hints = [...]gzipstream.Hint{
+		name, {Start: labels.Start, End: suffix, Distance: earlier}, {Start: suffix, End: labels.End, Distance: distance},
+		{Start: beforeValue, End: labels.End, Distance: p.Compressor.RecordPhrase(firstColumnPhrase, beforeValue)},
 	}
 }

@@ -28,7 +28,7 @@ type SeriesPrinter struct {
 	// Compressor, unless nil, gets hints. The text must then be appended to the piece that it compresses next.
 	Compressor *gzipstream.Encoder
 	// The offsets in their piece of the last hinted series, and of its labels.
-	lastSeriesStart, lastLabelsStart uint32
+	lastSeriesStart, lastLabelsStart, lastLabelsEnd uint32
 }
 
 // ResetLayout returns the printer's layout with empty pieces, to which the caller appends.

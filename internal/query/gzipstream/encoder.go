@@ -29,6 +29,9 @@ type Hint struct{ Start, End, Distance uint32 }
 
 // Encoder builds one gzip stream. Hints are only advice: the stream is right whatever they say.
 type Encoder struct {
+	// SearchedBytes counts the text that has needed the general compressor.
+	SearchedBytes int64
+
 	hints []Hint // Of the next piece.
 	// isStructured means that the next piece is mostly hinted text and numbers.
 	isStructured bool
@@ -65,7 +68,7 @@ func AcquireEncoder() *Encoder { return encoderPool.Get().(*Encoder) }
 // Release ends the use of e and of its output.
 func (e *Encoder) Release() {
 	e.SkipPiece(nil)
-	e.output, e.hasStarted, e.checksum, e.textBytes = e.output[:0], false, 0, 0
+	e.output, e.hasStarted, e.checksum, e.textBytes, e.SearchedBytes = e.output[:0], false, 0, 0, 0
 	if cap(e.output) <= maxPooledBytes && cap(e.hints) <= maxPooledBytes/16 {
 		encoderPool.Put(e)
 	}
@@ -110,6 +113,7 @@ func (e *Encoder) CompressPiece(text []byte, isLast bool) {
 	e.checksum = updateChecksum(e.checksum, text)
 	e.textBytes += uint32(len(text))
 	if len(text) > 0 && (!e.isStructured || !e.tryFixedCode(text)) {
+		e.SearchedBytes += int64(len(text))
 		general := generalPool.Get().(*flate.Writer)
 		general.Reset(&e.output)
 		_, _ = general.Write(text) // An outputBuffer never fails.

@@ -96,7 +96,7 @@ func (b *LatestBatch) CountSources() int { return len(b.sources) }
 func (b *LatestBatch) readSource(dst *LatestReadings, index int) {
 	source := &b.sources[index]
 	dst.Key = b.text[source.keyStart:source.keyEnd]
-	dst.Names = unsafe.Slice(unsafe.StringData(string(source.names)), len(source.names))
+	dst.Names = viewNames(source.names)
 	dst.SharedNames = string(source.names)
 	dst.Timestamps = b.timestamps[source.start:source.end]
 	dst.Values.Bits = b.bits[source.start:source.end]

@@ -26,10 +26,11 @@ type Decoder struct {
 
 // DecoderBuffers is the memory that successive queries reuse.
 type DecoderBuffers struct {
-	timestamps []int64
-	values     codec.Column
-	buckets    []aggregate.Bucket
-	latest     LatestReadings
+	timestamps  []int64
+	values      codec.Column
+	buckets     []aggregate.Bucket
+	latest      LatestReadings
+	editedNames []byte
 }
 
 // DecoderBuffersPool holds the *DecoderBuffers of finished queries.
@@ -71,6 +72,14 @@ func (d *Decoder) DecodePage(page []byte) (err error) {
 			if index := int(decoder.Byte()); index < len(pageNames) {
 				d.decodeNames(&decoder, pageNames[index])
 			} else {
+				decoder.Fail()
+			}
+		case record == recordEditedNames:
+			index, edit, isValid := int(decoder.Byte()), decoder.Bytes(), false
+			if index < len(pageNames) {
+				d.editedNames, isValid = applyNameEdit(d.editedNames[:0], pageNames[index], edit)
+			}
+			if d.decodeNames(&decoder, d.editedNames); !isValid {
 				decoder.Fail()
 			}
 		case record == recordPackedLatest && d.VisitLatest != nil:

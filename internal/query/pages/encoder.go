@@ -22,7 +22,7 @@ const (
 	recordReadings              // A chunk of the current series.
 	recordBuckets               // A chunk of the current series.
 	recordText                  // A label name or value.
-	_                           // Unused.
+	recordEditedNames           // The index of a recordNames of this page, and an edit of its names, whose result becomes current.
 	recordNames                 // The names of the series in the recordPackedLatest that follow in this page.
 	recordScaledBuckets         // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
 	recordPackedReadings        // Like recordReadings; see packing.go.
@@ -54,7 +54,10 @@ type Encoder struct {
 	Emit     func(page []byte, unfinished bool) error
 	Page     []byte
 	IsPacked bool
-	single   codec.Column // Scratch memory.
+	// EditsNames allows recordEditedNames.
+	EditsNames bool
+	edit       []byte       // Scratch memory.
+	single     codec.Column // Scratch memory.
 
 	key                        []byte
 	name                       string

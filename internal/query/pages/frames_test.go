@@ -33,6 +33,7 @@ func FuzzReadAnswer(f *testing.F) {
 	for _, names := range []catalog.NameList{"\x01a", "\x01b", "\x01a"} {
 		_ = encoder.appendLatest(names, &readings, 0, 1)
 	}
+	encoder.Page = append(encoder.Page, recordEditedNames, 1, 3, 2, 0, 0)
 	_ = encoder.AppendReading(2, row.IntValue(-1))
 	_ = encoder.EmitPage(false)
 	_ = writeFrame(&answer, frameEnd, nil)

@@ -55,7 +55,7 @@ func (e *Encoder) appendLatest(names catalog.NameList, readings *latest.Row, sta
 	return e.EmitPage(false)
 }
 
-// decodeNames makes encoded, which lies in the page, the current names.
+// decodeNames makes encoded, without a copy, the current names.
 func (d *Decoder) decodeNames(decoder *wire.Decoder, encoded []byte) {
 	count := 0
 	offset := 0

@@ -109,11 +109,17 @@ func chooseReadingsLayout(isPacked bool) recordLayout {
 	return recordLayout{record: recordReadings}
 }
 
-// appendNames makes names the current ones. A page refers to a list that it already has.
+// appendNames makes names the current ones. A page refers to a list that it already has, or edits one.
 func (e *Encoder) appendNames(page []byte, names catalog.NameList) []byte {
 	e.names = names
 	if index := slices.Index(e.pageNames, names); index >= 0 {
 		return append(page, recordEarlierNames, byte(index))
+	}
+	for index := len(e.pageNames) - 1; index >= 0 && e.EditsNames; index-- {
+		var isShort bool
+		if e.edit, isShort = appendNameEdit(e.edit[:0], e.pageNames[index], names, len(names)/4); isShort {
+			return wire.AppendBytes(append(page, recordEditedNames, byte(index)), e.edit)
+		}
 	}
 	if len(e.pageNames) < maxPageNameLists {
 		e.pageNames = append(e.pageNames, names)

@@ -16,6 +16,12 @@ import (
 // protocolVersion is the first byte of a request between nodes; see docs/formats/query.md.
 const protocolVersion = 2
 
+// The records that a coordinator reads. Release 0.5.0 sends the first value, and takes the second for it.
+const (
+	packingWholeNames  = 1
+	packingEditedNames = 2
+)
+
 // AppendRequest appends the request that has another node execute p on assigned.
 func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
 	dst = wire.AppendBool(append(dst, protocolVersion, byte(p.Operation)), assigned.Linearizable)
@@ -40,9 +46,11 @@ func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
 		dst = wire.AppendFloats(wire.AppendStrings(dst, windows.Call.Name), windows.Call.Argument)
 	}
 	dst = directory.AppendConditions(wire.AppendUvarints(dst, uint64(p.Now)), assigned.Conditions)
-	dst = wire.AppendBool(dst, true) // It accepts packed pages.
-	dst = wire.AppendBool(dst, p.FiltersLabels)
-	return dst
+	packing := byte(packingEditedNames)
+	if p.NeedsWholeNames {
+		packing = packingWholeNames
+	}
+	return wire.AppendBool(append(dst, packing), p.FiltersLabels)
 }
 
 func appendGrouping(dst []byte, grouping *aggregate.Grouping) []byte {
@@ -77,7 +85,7 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 		return nil, Assignment{}, fmt.Errorf("%w: query protocol version %d, expected %d", ErrUnavailable, version, protocolVersion)
 	}
 	readInt64 := func() int64 { return int64(decoder.Uvarint()) }
-	p := &Plan{PacksPages: true, Operation: Operation(decoder.Byte())}
+	p := &Plan{PacksPages: true, NeedsWholeNames: true, Operation: Operation(decoder.Byte())}
 	assigned := Assignment{Linearizable: decoder.Bool(), Shards: DecodeShards(&decoder)}
 	p.Range = row.TimeRange{Min: readInt64(), Max: readInt64()}
 	p.Timeout, p.MaxSeries, p.LatestBefore, p.MinGap = time.Duration(readInt64()), int(readInt64()), readInt64(), time.Duration(readInt64())
@@ -110,7 +118,7 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	if decoder.Len() > 0 {
 		p.Now = readInt64()
 		assigned.Conditions = directory.DecodeConditions(&decoder)
-		decoder.Bool() // Every supported release accepts packed pages.
+		p.NeedsWholeNames = decoder.Byte() < packingEditedNames
 	}
 	if decoder.Len() > 0 {
 		p.FiltersLabels = decoder.Bool()

@@ -26,3 +26,15 @@ func FuzzDecodeRequest(f *testing.F) {
 		}
 	})
 }
+
+// A relay forwards pages as they are, so it must not ask for more than its coordinator reads.
+func TestRequestKeepsTheRecordsOfItsCoordinator(t *testing.T) {
+	for _, expected := range []bool{false, true} {
+		selectors, _ := ParseSelectors([]string{"power"})
+		encoded := AppendRequest(nil, &Plan{Request: Request{Selectors: selectors}, NeedsWholeNames: expected}, Assignment{})
+		decoded, _, err := DecodeRequest(encoded)
+		if packing := encoded[len(encoded)-2]; err != nil || decoded.NeedsWholeNames != expected || (packing == 1) != expected {
+			t.Errorf("the request with NeedsWholeNames = %t has the packing %d, and gives %+v and the error %v", expected, packing, decoded, err)
+		}
+	}
+}

@@ -48,6 +48,8 @@ type Plan struct {
 	Now int64
 	// PacksPages is set for a coordinator on another node.
 	PacksPages bool
+	// NeedsWholeNames is set for a coordinator of release 0.5.0, which reads no edits of lists of names. A relay passes it on.
+	NeedsWholeNames bool
 	// AvoidsRelays is set on the coordinator if the groups are too many for a relay to hold.
 	AvoidsRelays bool
 
