@@ -40,9 +40,11 @@ type benchCommand struct {
 	LaunchTime          time.Time     `group:"Load" help:"RFC 3339 time at which the load begins, to synchronize partitions (default: now)."`
 	Write               bool          `group:"Load" default:"true" negatable:"" help:"Write; without it only the dashboards run."`
 
-	Dashboards int                `group:"Dashboards" help:"Number of dashboards, each with one query per second."`
-	QueryAPI   string             `group:"Dashboards" default:"native" enum:"native,promql" help:"API of the queries: ${enum}."`
-	QueryMix   map[string]float64 `group:"Dashboards" mapsep:"," placeholder:"KIND=WEIGHT,..." help:"Kinds: turbine-latest, farm-latest, sensor-hour, fleet-mean, sensor-year, turbine-year, fleet-year."`
+	Dashboards     int                `group:"Dashboards" help:"Number of dashboards, each with one query per second."`
+	QueryAPI       string             `group:"Dashboards" default:"native" enum:"native,promql" help:"API of the queries: ${enum}."`
+	Compact        bool               `group:"Dashboards" help:"Ask for latest values in the compact format."`
+	GzipDashboards bool               `group:"Dashboards" help:"Ask for compressed answers, also on loopback."`
+	QueryMix       map[string]float64 `group:"Dashboards" mapsep:"," placeholder:"KIND=WEIGHT,..." help:"Kinds: turbine-latest, farm-latest, sensor-hour, fleet-mean, sensor-year, turbine-year, fleet-year."`
 
 	Check         bool `group:"Check" default:"true" negatable:"" help:"Compare the stored data with the acknowledged batches. Needs sensorlog's read API."`
 	ExactTurbines int  `group:"Check" default:"30" help:"Turbines whose readings are compared one by one."`
@@ -154,7 +156,7 @@ func (c *benchCommand) buildConfig() (bench.Config, error) {
 		Pace:        bench.Pace{Rate: c.Rate, BurstRate: c.BurstRate, BurstPeriod: c.BurstPeriod, BurstLength: c.BurstLength},
 		Concurrency: c.Concurrency, BackfillConcurrency: c.BackfillConcurrency, RequestTimeout: c.Timeout, RetryTimeout: c.RetryTimeout,
 		MaxAttempts: c.MaxAttempts,
-		Dashboards:  bench.DashboardConfig{Count: c.Dashboards, PromQL: c.QueryAPI == "promql", Mix: c.QueryMix},
+		Dashboards:  bench.DashboardConfig{Count: c.Dashboards, PromQL: c.QueryAPI == "promql", Mix: c.QueryMix, Compact: c.Compact, Gzip: c.GzipDashboards},
 		Monitor:     bench.MonitorConfig{URLs: c.MetricsURL, ProcessIDs: c.ServerPIDs, ReplicaLag: c.ReplicaLag},
 		Check:       bench.CheckConfig{Enabled: c.Check, ExactTurbines: c.ExactTurbines, FollowerURLs: followerURLs},
 	}, err
