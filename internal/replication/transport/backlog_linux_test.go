@@ -9,19 +9,16 @@ func TestBacklogIncludesTheSocketBuffer(t *testing.T) {
 	first.Send(2, buildFrame(0, 0))
 	requireAllDelivered(t, second, 1)
 	remote := first.findPeer(2)
-	if actual := remote.countUnsentBytes(); actual != 0 {
-		t.Fatalf("an idle connection has %d unsent bytes, expected 0", actual)
-	}
 	second.pause.Lock()
 	defer second.pause.Unlock()
-	for number := uint64(1); remote.countUnsentBytes() < minBacklogBytes/4; number++ {
+	for number := uint64(1); !remote.isCongested(); number++ {
 		if !first.Send(2, buildFrame(number, 1<<10)) {
 			t.Fatalf("frame %d was refused before a backlog was reported", number)
 		}
 	}
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
-	if sender := remote.sender; len(sender.queue)+sender.flushingBytes >= minBacklogBytes/4 {
+	if sender := remote.sender; len(sender.queue) >= minBacklogBytes {
 		t.Fatal("the backlog was reported only once it had reached the connection's queue")
 	}
 }

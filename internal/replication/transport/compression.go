@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -22,9 +23,12 @@ const (
 	sampleBytes          = 12 << 10
 	repetitiveFactor     = 5
 	minCompressionFactor = 2
-	// minBacklogBytes of unsent frames delay the next one by 5 ms at 100 Mbit/s.
-	minBacklogBytes  = 64 << 10
-	maxSkippedFrames = 15
+	// A link is congested if minBacklogBytes wait for it, or if its round trips show minQueueDelay in a queue on the way.
+	minBacklogBytes = 64 << 10
+	minQueueDelay   = 8 * time.Millisecond
+	// A pause of the peer looks the same, so one such finding compresses only congestedFrameCount further frames.
+	congestedFrameCount = 16
+	maxSkippedFrames    = 15
 
 	// compressedFlag is set in the payload_bytes of a frame whose payload is an S2 block.
 	compressedFlag = 1 << 31
@@ -38,16 +42,25 @@ type compressor struct {
 	failureCount, skipCount atomic.Int32
 	// factor is the gain on the last sample, rounded down.
 	factor atomic.Int32
+	// congestedCount is the number of further frames for which the link counts as congested.
+	congestedCount atomic.Int32
 }
 
 // compressFrame returns the compressed frame in a buffer from compressionBuffers, or nil if that would gain too little.
-// countUnsentBytes returns the size of the earlier frames that wait for the network.
-func (c *compressor) compressFrame(frame []byte, countUnsentBytes func() int) *[]byte {
+func (c *compressor) compressFrame(frame []byte, isCongested func() bool) *[]byte {
 	if len(frame) < minCompressedBytes || len(frame) > maxCompressedBytes {
 		return nil
 	}
 	factor := c.estimateFactor(frame)
-	if factor < minCompressionFactor || factor < repetitiveFactor && countUnsentBytes() < minBacklogBytes {
+	switch {
+	case factor < minCompressionFactor:
+		return nil
+	case factor >= repetitiveFactor:
+	case c.congestedCount.Load() > 0:
+		c.congestedCount.Add(-1)
+	case isCongested():
+		c.congestedCount.Store(congestedFrameCount)
+	default:
 		return nil
 	}
 	buffer := compressionBuffers.Get().(*[]byte)
@@ -76,22 +89,21 @@ func (c *compressor) estimateFactor(frame []byte) int32 {
 	return factor
 }
 
-// countUnsentBytes returns the bytes in the queue of the sending connection, and those that its socket has not transmitted.
-func (remote *peer) countUnsentBytes() int {
+// isCongested reports whether earlier frames are waiting for the network.
+func (remote *peer) isCongested() bool {
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	sender := remote.sender
-	if sender == nil {
-		return 0
+	if sender == nil || sender.socket == nil {
+		return false
 	}
-	count := len(sender.queue) + sender.flushingBytes
-	if sender.socket != nil {
-		_ = unwrapSocket(sender.socket).Control(func(descriptor int) error { // A closed socket has no backlog.
-			count += countUntransmittedBytes(descriptor)
-			return nil
-		})
-	}
-	return count
+	var unsentBytes int
+	var queueDelay time.Duration
+	_ = unwrapSocket(sender.socket).Control(func(descriptor int) error { // A closed socket has no backlog.
+		unsentBytes, queueDelay = measureBacklog(descriptor)
+		return nil
+	})
+	return len(sender.queue)+unsentBytes >= minBacklogBytes || queueDelay >= minQueueDelay
 }
 
 func encodeBlock(buffer *[]byte, data []byte) {

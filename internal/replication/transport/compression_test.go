@@ -9,25 +9,25 @@ import (
 	"testing"
 )
 
-func reportBacklog() int   { return minBacklogBytes }
-func reportNoBacklog() int { return minBacklogBytes - 1 }
+func reportCongestion() bool { return true }
+func reportIdleLink() bool   { return false }
 
 func TestOnlyRepetitiveFramesAreCompressed(t *testing.T) {
 	noise := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // It never fails.
 	repetitive := bytes.Repeat(noise[:1000], 1000)
 	var c compressor
-	if c.compressFrame(noise, reportBacklog) != nil || c.compressFrame(repetitive[:minCompressedBytes-1], reportBacklog) != nil {
+	if c.compressFrame(noise, reportCongestion) != nil || c.compressFrame(repetitive[:minCompressedBytes-1], reportCongestion) != nil {
 		t.Error("a random or small frame is compressed")
 	}
-	compressed := *c.compressFrame(repetitive, reportNoBacklog)
+	compressed := *c.compressFrame(repetitive, reportIdleLink)
 	for range 1000 {
-		c.compressFrame(noise, reportBacklog)
+		c.compressFrame(noise, reportCongestion)
 	}
 	for range maxSkippedFrames {
-		c.compressFrame(repetitive, reportNoBacklog)
+		c.compressFrame(repetitive, reportIdleLink)
 	}
-	if c.compressFrame(repetitive, reportNoBacklog) == nil {
+	if c.compressFrame(repetitive, reportIdleLink) == nil {
 		t.Errorf("compression has not resumed after %d repetitive frames", maxSkippedFrames)
 	}
 	if len(compressed) > len(repetitive)/10 {
@@ -66,19 +66,27 @@ func TestFramesAreCompressedBeforeTheyAreQueued(t *testing.T) {
 	requireAllDelivered(t, first, 1)
 }
 
-func TestModeratelyRepetitiveFramesAreCompressedOnlyBehindABacklog(t *testing.T) {
-	frame := make([]byte, 1<<20)
+func TestModeratelyRepetitiveFramesAreCompressedOnlyAfterCongestion(t *testing.T) {
+	frame := make([]byte, minCompressedBytes)
 	random := rand.NewChaCha8([32]byte{})
 	for record := range slices.Chunk(frame, 64) {
 		_, _ = random.Read(record[:16]) // It never fails.
 	}
 	var c compressor
-	for index := range 4 * maxSkippedFrames {
-		if c.compressFrame(frame, reportNoBacklog) != nil {
-			t.Fatalf("round %d: a frame with a factor of %d is compressed without a backlog", index, c.factor.Load())
+	countCompressed := func(frameCount int, isCongested func() bool) (count int) {
+		for range frameCount {
+			if buffer := c.compressFrame(frame, isCongested); buffer != nil {
+				compressionBuffers.Put(buffer)
+				count++
+			}
 		}
-		if c.compressFrame(frame, reportBacklog) == nil {
-			t.Fatalf("round %d: a frame with a factor of %d is not compressed behind a backlog", index, c.factor.Load())
-		}
+		return count
+	}
+	before := countCompressed(4*maxSkippedFrames, reportIdleLink)
+	during := countCompressed(1, reportCongestion)
+	after := countCompressed(congestedFrameCount+4*maxSkippedFrames, reportIdleLink)
+	if before != 0 || during != 1 || after != congestedFrameCount {
+		t.Fatalf("with a factor of %d, the compressed frames before, during and after congestion are %d, %d and %d, expected 0, 1 and %d",
+			c.factor.Load(), before, during, after, congestedFrameCount)
 	}
 }

@@ -68,7 +68,7 @@ func (remote *peer) setAddress(address string) {
 }
 
 func (remote *peer) sendFrame(frame []byte) bool {
-	compressed := remote.compressor.compressFrame(frame, remote.countUnsentBytes)
+	compressed := remote.compressor.compressFrame(frame, remote.isCongested)
 	if compressed == nil {
 		return remote.sendPayload(frame, 0)
 	}

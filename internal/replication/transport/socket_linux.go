@@ -10,8 +10,12 @@ func setUserTimeout(descriptor int, timeout time.Duration) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
-// countUntransmittedBytes omits the bytes in flight, which a distant peer has on a fast network too.
-func countUntransmittedBytes(descriptor int) int {
-	count, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQNSD) // It is zero after an error.
-	return int(count)
+// measureBacklog returns the bytes that a socket has not transmitted, and by how much its recent round trips exceed the shortest.
+// It ignores the bytes in flight, which a distant peer has on an idle network too.
+func measureBacklog(descriptor int) (unsentBytes int, queueDelay time.Duration) {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, 0
+	}
+	return int(info.Notsent_bytes), (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
 }

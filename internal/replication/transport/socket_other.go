@@ -8,5 +8,5 @@ import "time"
 // Recovery from a partition then waits for the kernel's next retransmission.
 func setUserTimeout(int, time.Duration) error { return nil }
 
-// countUntransmittedBytes returns zero, so a backlog shows only once the socket's buffer is full.
-func countUntransmittedBytes(int) int { return 0 }
+// measureBacklog returns zeros, so a backlog shows only once the socket's buffer is full.
+func measureBacklog(int) (unsentBytes int, queueDelay time.Duration) { return 0, 0 }
