@@ -137,7 +137,7 @@ func requireRestore(t *testing.T, directory Directory, name string, target vfs.F
 	if actual := computeDigest(t, restored); actual != expected {
 		t.Fatalf("backup %q restores digest %+v, expected %+v", name, actual, expected)
 	}
-	for _, pinned := range restored.Snapshot().PinSegments() {
+	for _, pinned := range restored.Snapshot().PinSegments(t.Context()) {
 		last := pinned.Descriptor().Last
 		decoder := wire.NewDecoder(last.Membership)
 		if voters := consensus.DecodeMembership(&decoder).Voters; last.Term != restoredTerm || !slices.Equal(voters, []topology.ReplicaID{4, 5}) {

@@ -156,7 +156,7 @@ func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request 
 		snapshot.Release()
 		return err
 	}
-	pinned = append(pinned, snapshot.PinSegments()...)
+	pinned = append(pinned, snapshot.PinSegments(ctx)...)
 	snapshot.Release()
 	isPresent := map[Hash]bool{}
 	for _, hash := range request.Present {

@@ -323,6 +323,7 @@ func (n *node) canServeRead(model *shardModel) (canServe bool) {
 func (s *simulation) heal() {
 	s.log("healing")
 	s.isHealed = true
+	s.objects.heal()
 	s.network = network{maxDelay: time.Millisecond}
 	s.settings.maxDiskDelay = time.Millisecond
 	s.settings.suspendRate = 0

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
@@ -31,6 +32,8 @@ type shardModel struct {
 	floor          int64
 	leaders        map[topology.Term]topology.ReplicaID
 	lastLeaderTerm topology.Term
+	// listedRanges holds the log indexes that any committed listing has covered.
+	listedRanges segment.TimeSet
 	// scratch is the expected state of the read that is being checked.
 	scratch shardState
 }
@@ -64,6 +67,10 @@ func (model *shardModel) observeEntry(node topology.NodeID, index topology.LogIn
 		command := entry.Data[replica.RequestIDBytes:]
 		if header, _, err := row.ParseBatch(command); err == nil && header.Epoch != consensus.EpochOf(entry.Term) {
 			s.fail("index %d of shard %d holds source IDs of epoch %d in term %d", index, model.shard, header.Epoch, entry.Term)
+		}
+		if listing := store.ParseListing(command); listing != nil {
+			model.observeListing(listing, index, entry.Term)
+			break
 		}
 		committed.request = model.requests[string(store.FindProposedCommand(command))]
 		model.recordApplied(committed.request, index, entry.Term)

@@ -81,6 +81,7 @@ func (n *node) start() {
 	n.disk.SetHook(p.checkDiskOperation)
 	options := n.drawOptions(p)
 	p.shared = options.Shared
+	p.refreshTiering()
 	host, err := replica.OpenHost(options, p)
 	if err != nil || n.isCrashing {
 		s.record("start failed", n.id, err)
@@ -125,12 +126,12 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		},
 		WAL: wal.Options{FileBytes: 2 * s.settings.sealBytes, BlockBytes: 64, MaxSpareFiles: pick(s, 1, 8)},
 		// Replicas merge differently, so the same indexes have different shapes.
-		Shared: store.NewShared(store.SharedOptions{
+		Shared: store.NewShared(p.addObjectOptions(store.SharedOptions{
 			Layout: s.settings.layout, Memory: budget, Disk: p.space,
 			CacheBytes: pick[int64](s, 1, 1<<20), MaxOpenFiles: pick(s, 0, 0, 2), MinRollupRows: pick(s, 0, 1),
 			MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: cmp.Or(s.settings.unmergedSegments, pick(s, -1, 1, 2)), BlockRows: pick(s, 4, 64),
 			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now * time.Duration(s.settings.clockRate)) },
-		}),
+		})),
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 2)), Logger: s.newLogger(n.id),
 	}
 }
@@ -165,6 +166,7 @@ func (n *node) addCounters() {
 		"flush": counters.Flushes, "merge": counters.Merges, "install": counters.Installs, "repair": counters.Repairs,
 		"leader elected": counters.LeaderStarts, "WAL append failed": counters.FailedSyncs,
 		"slow leader deposed":    counters.Depositions,
+		"derived rollups copied": counters.RollupCopies,
 		"final rollups received": n.process.shared.Counters().RollupInstalls,
 	})
 }

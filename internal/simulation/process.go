@@ -159,6 +159,7 @@ func (p *process) delayOutput(isDelayed *bool) bool {
 
 func (p *process) refreshView() {
 	p.node.view = p.node.s.view
+	p.refreshTiering()
 	p.host.SetPlacement(p.node.view.placement)
 	p.deliver(p.node.s.delay(3*time.Second), p.refreshView)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -159,6 +160,9 @@ func (s *simulation) checkSnapshot(n *node, plan readPlan, result replica.ReadRe
 		case errors.Is(err, store.ErrCorruption) && n.hasLostData:
 			s.counts["read refused for corruption"]++
 			return err
+		case errors.Is(err, store.ErrObject) && s.objects.hasFault(s.now):
+			s.counts["read refused for an object"]++
+			return err
 		case errors.Is(err, errInjected), errors.Is(err, fs.ErrClosed) && plan.isDropped:
 			return err
 		case err != nil || difference != "":
@@ -256,6 +260,7 @@ func appendReadings(dst []point, series *seriesState, floors store.Floors) []poi
 func (q query) compare(snapshot *store.Snapshot, state *shardState) (difference string, err error) {
 	names := snapshot.Catalog()
 	reader := snapshot.NewReader()
+	reader.SetObjectAccess(store.ObjectAccess{Context: context.Background()})
 	var selections [turbineCount]*catalog.Selection
 	names.Select(everySeries, func(selection catalog.Selection) bool {
 		selection.Fields = slices.Clone(selection.Fields)

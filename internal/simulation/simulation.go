@@ -51,6 +51,7 @@ type simulation struct {
 	shards   []*shardModel
 	view     clusterView
 	network  network
+	objects  *objectStore // Nil in a run without tiering.
 	isHealed bool
 	// impaired is the node whose disk has lost data that it has not yet recovered.
 	impaired *node
@@ -107,7 +108,10 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 
 // Run simulates one seed, and writes its events to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) (Counts, error) {
-	s := newSimulation(seed, trace)
+	return newSimulation(seed, trace).run(seed)
+}
+
+func (s *simulation) run(seed uint64) (Counts, error) {
 	err := s.catchViolation(func() {
 		s.drawSettings()
 		s.startCluster()
@@ -126,6 +130,9 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 			return
 		}
 		s.checkProgress()
+		if s.objects != nil {
+			s.checkTiering()
+		}
 		s.checkNoWorkRemains()
 		s.checkProgressWithMajority()
 	})

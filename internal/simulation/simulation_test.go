@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -32,9 +33,13 @@ var rarePaths = []string{
 	"leadership transfer", "graceful stop", "seal outside the log", "commit by a bare majority", "placement read", "former voters restored", "write held for its batch", "write held for the whole batch delay",
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func TestPromisesHoldUnderFaults(t *testing.T) { runSeeds(t, Run, *seedCount, rarePaths) }
+
+// runSeeds requires count seeds to pass, and to reach each of expectedPaths.
+func runSeeds(t *testing.T, run func(uint64, io.Writer) (Counts, error), count uint64, expectedPaths []string) {
+	t.Helper()
 	if *traceSeed != 0 {
-		_, err := Run(*traceSeed, os.Stdout)
+		_, err := run(*traceSeed, os.Stdout)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -47,8 +52,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	total := Counts{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := nextSeed.Add(1) - 1; i < *seedCount && failureCount.Load() < *maxFailures; i = nextSeed.Add(1) - 1 {
-				counts, err := Run(*firstSeed+i, nil)
+			for i := nextSeed.Add(1) - 1; i < count && failureCount.Load() < *maxFailures; i = nextSeed.Add(1) - 1 {
+				counts, err := run(*firstSeed+i, nil)
 				if err != nil {
 					failureCount.Add(1)
 					t.Error(err)
@@ -67,7 +72,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%12d %s", total[name], name)
 	}
-	for _, name := range rarePaths {
+	for _, name := range expectedPaths {
 		if total[name] == 0 {
 			t.Errorf("no seed reached %q", name)
 		}

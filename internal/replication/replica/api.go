@@ -159,5 +159,6 @@ type Counters struct {
 	Proposals, Duplicates, DiskLookups, Resends      int64
 	Flushes, Merges, Installs, Repairs, LeaderStarts int64
 	// Depositions counts the leaders that a local follower has stopped following because they were slow.
-	Depositions int64
+	Depositions            int64
+	Listings, RollupCopies int64
 }

@@ -21,6 +21,7 @@ const (
 	callRead
 	callDigest
 	callDescribeRollups byte = 7
+	callDescribeCopy    byte = 8 // It needs topology.Format6.
 )
 
 // callDescribeMarkers needs topology.Format6.
@@ -76,6 +77,8 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 		return h.sender.prepareDescribeRollups(g, int64(arguments[0]), topology.LogIndex(arguments[1]))
 	case kind == callDescribeMarkers && len(arguments)%2 == 1:
 		return h.sender.prepareDescribeMarkers(g, topology.LogIndex(arguments[0]), arguments[1:])
+	case kind == callDescribeCopy && len(arguments) == 1:
+		return h.sender.prepareDescribeCopy(g, topology.LogIndex(arguments[0]))
 	case kind == callRead && len(arguments) == 5:
 		return h.sender.prepareRead(g, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4])
 	case kind == callDigest && len(arguments) == 1:
@@ -145,6 +148,9 @@ func (s *segmentSender) prepareRead(g *group, first, last, file, offset, size ui
 		return nil, fmt.Errorf("the lease of segment [%d, %d] of shard %d has expired", first, last, g.shard)
 	}
 	pinned := l.pinned
+	if pinned.Descriptor().IsDerived {
+		s.extendCopyLeases(g)
+	}
 	if files := pinned.Descriptor().Files; file >= uint64(len(files)) || offset > uint64(files[file].Size) || size > transferChunkBytes {
 		return nil, fmt.Errorf("%w: file %d, offset %d, size %d", wire.ErrMalformed, file, offset, size)
 	}

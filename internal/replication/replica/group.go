@@ -68,6 +68,7 @@ type group struct {
 	applyTick    uint64
 	walUse       walUse
 	transfer     groupTransfer
+	tiering      groupTiering
 	digest       digestSnapshot
 }
 
@@ -154,6 +155,7 @@ func (h *Host) handleLeaderChange(g *group) {
 	g.proposedFloor = math.MinInt64
 	h.proposals.failWaiters(g)
 	g.failReads(ErrNotLeader)
+	g.cancelLeaderTiering()
 	if g.leader != 0 {
 		h.router.UpdateRoute(g.shard, g.route(), true)
 	}
@@ -177,8 +179,10 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 		g.appliedBytes += int64(len(command))
 		g.applyTick = h.now
 		resolution = g.store.Apply(g.core.Applied(), command)
-		// A deletion or retention floor frees disk space only once it is in a segment.
-		if !store.IsWrite(command) {
+		// A listing takes effect, and a deletion or retention floor frees disk space, only once it is in a segment.
+		if store.IsListing(command) {
+			g.sealMemtable()
+		} else if !store.IsWrite(command) {
 			g.isSealDue = true
 			g.seriesRefusalExpiry = 0
 			g.expiredSeries.invalidateCount()

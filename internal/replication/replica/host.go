@@ -98,6 +98,7 @@ type Host struct {
 
 	maintenance  *maintenance
 	persistence  *persistence
+	tiering      *tieringScheduler
 	receiver     *segmentReceiver
 	sender       *segmentSender
 	seriesMemory *seriesMemory
@@ -126,6 +127,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	h.maintenance = &maintenance{groupSet: set}
 	h.persistence = &persistence{groupSet: set, maintenance: h.maintenance}
 	h.receiver = &segmentReceiver{groupSet: set, maintenance: h.maintenance}
+	h.tiering = &tieringScheduler{groupSet: set}
 	h.sender = &segmentSender{groupSet: set}
 	h.seriesMemory = &seriesMemory{groupSet: set}
 	h.deletions = &deletionResolver{groupSet: set}
@@ -173,6 +175,7 @@ func (h *Host) Tick() {
 	h.tickDigests()
 	h.receiver.tick()
 	h.sender.tick()
+	h.tiering.tick()
 	h.lifecycle.tick()
 	h.placement.tick()
 	h.peerReads.tick()

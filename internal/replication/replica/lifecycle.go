@@ -142,6 +142,7 @@ func (c *lifecycle) dropGroup(g *group) {
 	c.proposals.failWaiters(g)
 	g.failReads(ErrNotLeader)
 	g.cancelTransfer()
+	g.cancelLeaderTiering()
 	c.groups.set(g.shard, nil)
 	c.sortedGroups = slices.DeleteFunc(slices.Clone(c.sortedGroups), func(other *group) bool { return other == g })
 	c.persistence.addTombstone(replicaKey{g.shard, g.core.ID()})

@@ -56,6 +56,9 @@ type groupTransfer struct {
 	rollupEpoch uint32
 	// isInstallingRollups and isDroppingRollups delay checkRollupEpoch for another epoch.
 	isInstallingRollups, isDroppingRollups bool
+	// copyFailureCount is the number of attempts since the replica has begun to need a rollupCopy.
+	copyFailureCount int
+	copyRetryTick    uint64
 }
 
 // download fetches and installs the segment that covers one index, and the final rollups that it needs first.
@@ -72,6 +75,8 @@ type download struct {
 	receivedFile
 	// waiting is the finished segment, while the current file holds rollups that it needs.
 	waiting receivedFile
+	// copy is set if the download fetches derived rollups instead.
+	copy *rollupCopy
 }
 
 type receivedFile struct {
@@ -99,7 +104,9 @@ func (r *segmentReceiver) acceptOffer(g *group, offer consensus.SegmentOffer) {
 	t := &g.transfer
 	t.offer = offer
 	t.offerExpiry = r.now + offerTicks
-	if d := t.download; d != nil && !d.isRepair {
+	if d := t.download; d != nil && d.copy != nil { // The log comes first.
+		d.cancel()
+	} else if d != nil && !d.isRepair {
 		d.isUrgent = offer.IsUrgent
 		if d.from != offer.From.Node() { // The former leader may be paused. The download resumes from the new one.
 			d.cancel()
@@ -123,6 +130,7 @@ func (r *segmentReceiver) tick() {
 	if r.now%(2*HeartbeatTicks) == 0 {
 		for _, g := range r.sortedGroups {
 			r.startRepair(g)
+			r.startRollupCopy(g)
 		}
 	}
 }
@@ -206,12 +214,17 @@ func (g *group) encodeDescribeCall(kind byte, argument uint64) []byte {
 }
 
 func (r *segmentReceiver) startDownload(d *download, describeCall []byte) {
+	r.registerDownload(d)
+	r.fetchFile(d, describeCall)
+}
+
+// registerDownload takes the slots that endDownload frees.
+func (r *segmentReceiver) registerDownload(d *download) {
 	g := d.group
 	d.ctx, d.cancel = context.WithCancel(r.ctx)
 	g.transfer.download = d
 	g.jobCount++
 	r.count++
-	r.fetchFile(d, describeCall)
 }
 
 // fetchFile receives and installs the file that the sender describes in reply to describeCall.
@@ -314,6 +327,10 @@ func (r *segmentReceiver) install(d *download) {
 		r.endDownload(d, errors.New("final rollups of an earlier epoch are still being removed"))
 		return
 	}
+	if d.copy != nil {
+		r.continueRollupCopy(d)
+		return
+	}
 	if d.descriptor.IsRollup() {
 		r.installRollups(d)
 		return
@@ -412,7 +429,11 @@ func (r *segmentReceiver) endDownload(d *download, err error) {
 	}
 	d.cancel()
 	r.env.Run(func() {
-		for _, file := range []*store.Download{d.file, d.waiting.file} {
+		files := []*store.Download{d.file, d.waiting.file}
+		if d.copy != nil {
+			files = append(files, d.copy.finished...)
+		}
+		for _, file := range files {
 			if file != nil {
 				file.Close()
 			}

@@ -28,8 +28,8 @@ type Listing struct {
 	First, Last topology.LogIndex
 	// CleanedIndex is the log index up to which no tombstone hides anything in the object.
 	CleanedIndex topology.LogIndex
-	// FlushSeconds is the Unix time at which the object's newest entries were flushed.
-	FlushSeconds int64
+	// FlushSeconds is the Unix time at which the object's newest entries were flushed, and UploadSeconds that of its upload.
+	FlushSeconds, UploadSeconds int64
 	// URL is that of the object and of the stub's body, without their suffixes. It is never reused.
 	URL              string
 	Object, StubBody Content
@@ -46,12 +46,15 @@ func (l *Listing) ObjectURL() string { return l.URL + ObjectSuffix }
 // StubBodyURL returns the URL of the stub's body.
 func (l *Listing) StubBodyURL() string { return l.URL + StubBodySuffix }
 
-// Range returns the log range, in the form that a TimeSet takes.
-func (l *Listing) Range() row.TimeRange { return MakeIndexRange(l.First, l.Last) }
+// IndexRange is a closed interval of log indexes, in the form that a TimeSet takes.
+type IndexRange = row.TimeRange
 
-// MakeIndexRange returns the log indexes [first, last] in the form that a TimeSet takes.
-func MakeIndexRange(first, last topology.LogIndex) row.TimeRange {
-	return row.TimeRange{Min: int64(first), Max: int64(last)}
+// Range returns the log range of the object.
+func (l *Listing) Range() IndexRange { return MakeIndexRange(l.First, l.Last) }
+
+// MakeIndexRange returns the log indexes [first, last].
+func MakeIndexRange(first, last topology.LogIndex) IndexRange {
+	return IndexRange{Min: int64(first), Max: int64(last)}
 }
 
 // Append appends the encoding of l.
@@ -59,7 +62,7 @@ func (l *Listing) Append(dst []byte) []byte {
 	for _, index := range [...]topology.LogIndex{l.Index, l.First, l.Last, l.CleanedIndex} {
 		dst = binary.AppendUvarint(dst, uint64(index))
 	}
-	dst = AppendBytes(binary.AppendVarint(dst, l.FlushSeconds), []byte(l.URL))
+	dst = AppendBytes(binary.AppendVarint(binary.AppendVarint(dst, l.FlushSeconds), l.UploadSeconds), []byte(l.URL))
 	for _, content := range [...]Content{l.Object, l.StubBody} {
 		dst = append(binary.AppendUvarint(dst, uint64(content.Size)), content.Hash[:]...)
 	}
@@ -70,7 +73,7 @@ func (l *Listing) Append(dst []byte) []byte {
 func (p *Parser) Listing() *Listing {
 	listing := &Listing{
 		Index: p.LogIndex(), First: p.LogIndex(), Last: topology.LogIndex(p.Bounded(math.MaxInt64)), CleanedIndex: p.LogIndex(),
-		FlushSeconds: p.Varint(), URL: string(p.Bytes()),
+		FlushSeconds: p.Varint(), UploadSeconds: p.Varint(), URL: string(p.Bytes()),
 	}
 	for _, content := range [...]*Content{&listing.Object, &listing.StubBody} {
 		content.Size = p.Bounded(maxFileBytes)

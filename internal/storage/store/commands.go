@@ -16,6 +16,7 @@ const (
 	commandRetention        = 3
 	commandResolvedDeletion = 5
 	commandDirections       = 7
+	commandListing          = 8
 	commandVersion          = 1
 )
 
@@ -86,6 +87,8 @@ func (s *Store) applyMaintenance(index topology.LogIndex, command []byte) {
 			s.markDroppedTurbines(index, droppedTurbines)
 			s.addTombstone(index, tombstone)
 		}
+	case commandListing:
+		s.applyListing(index, command)
 	case commandDirections:
 		s.applyDirections(Directions(command[2:]))
 	}

@@ -153,6 +153,7 @@ func findEmptiedSeries(ctx context.Context, snapshot *Snapshot, candidates serie
 	expired := segment.Before(snapshot.floors.Readings)
 	mayHaveExpiredOutside := expired.Min <= expired.Max && segment.Union(expired, times) != times
 	reader := snapshot.NewReader()
+	reader.SetObjectAccess(ObjectAccess{Context: ctx})
 	findEmptied := func(selection catalog.Selection) (_ []row.FieldIndex, err error) {
 		for _, outside := range []row.TimeRange{segment.After(times.Max), segment.Before(times.Min)} {
 			selection.Fields, err = reader.findEmptyFields(selection, outside)

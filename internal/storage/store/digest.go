@@ -68,6 +68,7 @@ func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint
 	var digest Digest
 	var selection catalog.Selection
 	reader := s.NewReader()
+	reader.SetObjectAccess(ObjectAccess{Context: ctx})
 	names := s.Catalog()
 	for source := range names.Sources() {
 		progressCount.Add(1)

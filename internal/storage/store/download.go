@@ -59,7 +59,7 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 }
 
 func (s *Store) beginDownload(descriptor Descriptor, freedBytes int64) (*Download, error) {
-	if len(descriptor.Files) != 1 || descriptor.First > descriptor.Last.Index || descriptor.IsRollup() && !isFinalRange(descriptor.Days) {
+	if len(descriptor.Files) != 1 || descriptor.First > descriptor.Last.Index || descriptor.IsRollup() && !descriptor.IsDerived && !isFinalRange(descriptor.Days) {
 		return nil, fmt.Errorf("invalid descriptor of log range [%d, %d] with %d files",
 			descriptor.First, descriptor.Last.Index, len(descriptor.Files))
 	}
@@ -231,6 +231,9 @@ func (d *Download) finishFile() error {
 
 func (d *Download) loadRollup(number uint64) error {
 	header := segment.RollupHeader{Level: segment.LevelFinal, Index: d.descriptor.Last.Index, Days: d.descriptor.Days}
+	if d.descriptor.IsDerived {
+		header.Level = d.descriptor.Level
+	}
 	result := segment.RollupResult{Info: segment.RollupInfo{RollupHeader: header}, Size: d.descriptor.Bytes(), Hash: d.descriptor.Files[0].Hash}
 	received := d.store.directory.NewRollup(number, result)
 	defer received.Close()

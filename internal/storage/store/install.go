@@ -21,7 +21,7 @@ import (
 // A download of final rollups ignores applied, and may run beside Apply and Seal.
 func (s *Store) Install(download *Download, applied Position) error {
 	defer s.quarantine.shrink()
-	if download.rollup != nil && download.store == s {
+	if download.rollup != nil && download.store == s && !download.descriptor.IsDerived {
 		return s.installRollups(download.rollup)
 	}
 	stored := download.stored

@@ -21,6 +21,7 @@ func (s *Store) NeedsMerge() bool {
 	defer s.mutex.Unlock()
 	dueSeconds := s.versions.Current().UpdateDueSeconds.Load()
 	return s.versions.Current().NeedsMerge.Load() || s.versions.HasObsoleteFiles() || s.versions.HasDamagedRollups.Load() ||
+		s.maintenance.planStubInstall(s.versions.Current()) != nil ||
 		dueSeconds != rollups.NeverDue && dueSeconds <= s.shared.options.Now().Unix()
 }
 
@@ -85,6 +86,7 @@ func (m *maintenance) initialize(s *Store) {
 	m.planner = rollups.Planner{
 		MinRollupRows: options.MinRollupRows, RollupTileBytes: options.RollupTileBytes, FullRollupBytes: options.FullRollupBytes,
 		ScaleDown: options.ScaleDown, Memory: options.Memory, Logger: options.Logger, WrittenBytes: &shared.rollupBytes,
+		Now: options.Now, Objects: &rollups.ObjectState{OutageEndSeconds: &shared.objectOutageEndSeconds},
 		CountSeries: func() int { return s.Catalog().SeriesCount() },
 	}
 }
@@ -92,7 +94,7 @@ func (m *maintenance) initialize(s *Store) {
 // updateNeeds records in a version which background work is due for it.
 func (m *maintenance) updateNeeds(current *manifest.Version) {
 	pending, dueSeconds := m.planner.ChooseUpdate(current)
-	current.UpdateDueSeconds.Store(dueSeconds)
+	current.UpdateDueSeconds.Store(min(dueSeconds, m.planner.FindRetrySeconds()))
 	canMerge := !current.LacksTombstones
 	current.NeedsMerge.Store(canMerge && m.policy.PlanMerge(current) != nil || m.planner.PlanBeforeMerge(current, nil, false) != nil ||
 		m.planner.PlanAfterMerges(current, math.MinInt64) != nil)
@@ -129,7 +131,12 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 	m.hasMergedLast = task == nil
 	ctx, endJob := m.store.shared.options.Queue.BeginJob(ctx, admission.Maintenance)
 	defer endJob()
-	if task != nil {
+	installStub := m.planStubInstall(current)
+	if installStub != nil {
+		if err = installStub(ctx, snapshot); err != nil {
+			err = fmt.Errorf("install a stub: %w", err)
+		}
+	} else if task != nil {
 		if err = m.runRollupJob(ctx, snapshot, task); err != nil {
 			err = fmt.Errorf("write rollups at log index %d: %w", snapshot.DurableIndex(), err)
 		}
@@ -144,5 +151,5 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 	m.updateNeeds(current)
 	snapshot.Release()
 	m.store.versions.ReleaseTombstones()
-	return task != nil || inputs != nil, errors.Join(err, m.store.versions.RemoveObsolete())
+	return installStub != nil || task != nil || inputs != nil, errors.Join(err, m.store.versions.RemoveObsolete())
 }

@@ -31,8 +31,9 @@ func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenRepo
 	s.catalogState.lastStep = s.definitionStep
 	s.batches = dedup.NewIndex(&batchLayers{store: s}, shared.recent, shared.Memory())
 	s.maintenance.initialize(s)
+	s.initializeTiering()
 	versions, damage, err := manifest.Open(s.directory, manifest.Options{
-		Mutex: &s.mutex, Format: shared.options.Format, IsFull: s.maintenance.policy.IsFull, PrepareVersion: s.maintenance.updateNeeds,
+		Mutex: &s.mutex, ClusterID: shared.options.ClusterID, Format: shared.options.Format, IsFull: s.maintenance.policy.IsFull, PrepareVersion: s.maintenance.updateNeeds,
 		ManifestBytes: &shared.flushBytes, RollupManifestBytes: &shared.rollupBytes,
 	}, manifest.Loader{ReadMetadata: s.readMetadata, LoadCatalog: s.loadCatalog})
 	if err != nil {
@@ -40,7 +41,7 @@ func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenRepo
 	}
 	current := versions.Current()
 	s.versions, s.floors, s.directions = versions, current.Floors, Directions(current.Directions)
-	s.maintenance.runner.Versions = versions
+	s.maintenance.runner.Versions, s.tiering.Versions = versions, versions
 	s.quarantine = quarantine{versions: versions, mutex: &s.mutex}
 	s.chargeCatalog()
 	s.active = memtable.New(current.Durable.Index+1, s.Catalog().Mark())

@@ -128,6 +128,9 @@ func (q *quarantine) findCoverage() *coverage {
 
 // addFile adds a file of a peer.
 func (c *coverage) addFile(descriptor Descriptor) {
+	if descriptor.IsDerived {
+		return
+	}
 	if descriptor.IsRollup() {
 		c.finalDays = append(c.finalDays, descriptor.Days)
 		slices.SortFunc(c.finalDays, func(left, right row.TimeRange) int { return cmp.Compare(left.Min, right.Min) })

@@ -77,12 +77,22 @@ func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner 
 func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 	visit func(field row.FieldIndex, timestamp int64, value row.Value) error,
 ) error {
-	return r.latest.Visit(selection, times, visit)
+	access := r.suspendObjectAccess()
+	err := r.latest.Visit(selection, times, visit)
+	if r.resumeObjectAccess(access, err) {
+		err = r.newUncachedLatest().Visit(selection, times, visit)
+	}
+	return err
 }
 
 // FindLatestRow returns what Latest visits. The result is valid until the reader's next call, and must not be modified.
 func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
-	return r.latest.FindRow(selection, times)
+	access := r.suspendObjectAccess()
+	result, err := r.latest.FindRow(selection, times)
+	if r.resumeObjectAccess(access, err) {
+		return r.newUncachedLatest().FindRow(selection, times)
+	}
+	return result, err
 }
 
 // PrefetchLatest announces the next calls of FindLatestRow, up to latest.PrefetchedSources. selections must not be empty.

@@ -15,9 +15,11 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/tiering"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/window"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/objectstore"
 )
 
 // DefaultMaxOpenFiles is the default number of segments and rollup files that stay open.
@@ -40,6 +42,12 @@ type SharedOptions struct {
 	RestoredClusterID string
 	// HasCompleteOmissions means that every batch with an ID that the cluster has applied had that flag of row.BatchHeader.
 	HasCompleteOmissions bool
+
+	// ClusterID names the cluster's objects in Objects. Default: no object is read or written.
+	ClusterID string
+	Objects   objectstore.Store
+	// PrefetchesObjects lets readers fetch objects ahead, on goroutines of their own.
+	PrefetchesObjects bool
 
 	MergeFanIn       int   // The number of segments in a merge, at least 2. Default 16.
 	UnmergedSegments int   // The number of newest segments that merges leave alone. Default 4; negative for none.
@@ -71,6 +79,9 @@ type Shared struct {
 	recent                            *dedup.RecentTable
 	selectors                         selectorCompiler
 	catalogBytes, freeingCatalogCount atomic.Int64
+
+	tiering                tiering.Node
+	objectOutageEndSeconds atomic.Int64 // See rollups.ObjectState.
 
 	lastGeneration atomic.Uint64 // The last cacheGeneration.id that was assigned.
 
@@ -147,6 +158,8 @@ func NewShared(options SharedOptions) *Shared {
 	// No class is charged for idle workspaces, so on a small node they must be small.
 	idleBytes := int(min(maxIdleBytes, options.Memory.LimitBytes(memory.Maintenance)/2))
 	shared.flushWorkspaces.limitBytes, shared.mergeWorkspaces.limitBytes = idleBytes, idleBytes
+	shared.tiering.Store, shared.tiering.ClusterID = options.Objects, options.ClusterID
+	shared.cache.UseObjectStore(options.Objects, options.PrefetchesObjects)
 	shared.recent = dedup.NewRecentTable(options.Now, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)
 	return shared
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -106,12 +107,17 @@ func (s *Snapshot) MinReadableIndex() topology.LogIndex { return s.state.Version
 
 // PinSegments returns the snapshot's segments, by ascending first index. Installing them in that order gives
 // the state at the last one's last index. The caller must release each.
-func (s *Snapshot) PinSegments() []*PinnedSegment {
+// In place of a stub it returns the segment in its object, whose reads end with ctx.
+func (s *Snapshot) PinSegments(ctx context.Context) []*PinnedSegment {
 	s.store.mutex.Lock()
 	defer s.store.mutex.Unlock()
 	pinned := make([]*PinnedSegment, len(s.state.Version.Segments))
 	for rank, stored := range manifest.SortByFirst(s.state.Version.Segments) {
 		pinned[rank] = s.store.pinSegment(stored)
+		if stored.IsStub() {
+			pinned[rank].file = s.store.shared.cache.OpenObject(ctx, stored.Listing)
+			pinned[rank].descriptor.Files = []FileInfo{FileInfo(stored.Listing.Object)}
+		}
 	}
 	return pinned
 }

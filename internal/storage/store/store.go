@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/tiering"
 )
 
 // ErrCorruption is wrapped by every error that damaged or missing data causes.
@@ -33,6 +34,7 @@ type Store struct {
 	// catalog changes under catalogState.mutex. A change that drops series also holds Store.mutex.
 	catalog atomic.Pointer[catalog.Catalog]
 	batches *dedup.Index
+	tiering tiering.Worker
 
 	// The locks are taken in the order of their declaration. The mutex of a commit of versions follows scrub's.
 	maintenance  maintenance

@@ -145,7 +145,12 @@ func (s *summarizer) addReadings(timestamps []int64, values *codec.Column, start
 
 // SummarizeWindow answers query from the window cache, or returns nil if that does not suit it. The result is valid until the reader's next call.
 func (r *Reader) SummarizeWindow(query *WindowQuery) (*WindowResult, error) {
-	return r.windows.Summarize(query)
+	access := r.suspendObjectAccess()
+	result, err := r.windows.Summarize(query)
+	if r.resumeObjectAccess(access, err) {
+		return nil, nil
+	}
+	return result, err
 }
 
 // summarizeWindow sends one field's summaries within times to output through the window cache, if that is possible.
@@ -156,7 +161,11 @@ func (r *Reader) summarizeWindow(selection catalog.Selection, times row.TimeRang
 		}
 		return segment.LocateBucket(timestamp, output.step)
 	}}
+	access := r.suspendObjectAccess()
 	result, err := r.windows.SummarizeSingleSeries(&query)
+	if r.resumeObjectAccess(access, err) {
+		return false, nil
+	}
 	if result == nil {
 		return false, err
 	}

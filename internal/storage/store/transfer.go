@@ -14,6 +14,7 @@ import (
 const (
 	segmentDescriptor = 1
 	rollupDescriptor  = 2
+	derivedDescriptor = 3 // It needs topology.Format6.
 )
 
 // FileInfo identifies a file by its content.
@@ -31,9 +32,12 @@ type Descriptor struct {
 	// FlushSeconds is the Unix time at which the segment's newest entries were flushed.
 	FlushSeconds int64
 	Days         row.TimeRange // Of a rollup file.
+	// IsDerived marks a file of a RollupCopy, which has the given Level.
+	IsDerived bool
+	Level     segment.Level
 }
 
-// IsRollup reports whether d describes a final rollup file.
+// IsRollup reports whether d describes a rollup file.
 func (d Descriptor) IsRollup() bool { return d.First == 0 }
 
 // Key returns two numbers that identify the file among those of one replica.
@@ -54,7 +58,9 @@ func (d Descriptor) Bytes() (total int64) {
 
 // Encode appends the encoding of d to dst.
 func (d Descriptor) Encode(dst []byte) []byte {
-	if d.IsRollup() {
+	if d.IsDerived {
+		dst = segment.AppendTimeRange(append(dst, derivedDescriptor, byte(d.Level)), d.Days)
+	} else if d.IsRollup() {
 		dst = segment.AppendTimeRange(append(dst, rollupDescriptor), d.Days)
 	} else {
 		dst = binary.AppendUvarint(append(dst, segmentDescriptor), uint64(d.First))
@@ -76,8 +82,11 @@ func DecodeDescriptor(encoded []byte) (Descriptor, error) {
 		descriptor.First = parser.LogIndex()
 	case rollupDescriptor:
 		descriptor.Days = parser.TimeRange()
+	case derivedDescriptor:
+		descriptor.IsDerived, descriptor.Level = true, segment.Level(parser.Bounded(segment.LevelCount-1))
+		descriptor.Days = parser.TimeRange()
 	default:
-		return Descriptor{}, fmt.Errorf("segment descriptor: %w %d, expected at most %d", segment.ErrUnsupportedVersion, kind, rollupDescriptor)
+		return Descriptor{}, fmt.Errorf("segment descriptor: %w %d, expected at most %d", segment.ErrUnsupportedVersion, kind, derivedDescriptor)
 	}
 	descriptor.Last = parser.Position()
 	descriptor.FlushSeconds = parser.Varint()
@@ -93,6 +102,7 @@ func DecodeDescriptor(encoded []byte) (Descriptor, error) {
 type PinnedSegment struct {
 	store      *Store
 	stored     *manifest.StoredFile
+	file       *segment.File // That of stored, or its object.
 	descriptor Descriptor
 }
 
@@ -147,13 +157,17 @@ func (s *Store) pinSegment(stored *manifest.Segment) *PinnedSegment {
 
 // pinRollup requires Store.mutex.
 func (s *Store) pinRollup(stored *manifest.Rollup) *PinnedSegment {
-	return s.pinFile(&stored.StoredFile, Descriptor{Last: Position{Index: stored.Info.Index}, Days: stored.Info.Days})
+	descriptor := Descriptor{Last: Position{Index: stored.Info.Index}, Days: stored.Info.Days}
+	if level := stored.Info.Level; level != segment.LevelFinal {
+		descriptor.IsDerived, descriptor.Level = true, level
+	}
+	return s.pinFile(&stored.StoredFile, descriptor)
 }
 
 func (s *Store) pinFile(stored *manifest.StoredFile, descriptor Descriptor) *PinnedSegment {
 	s.versions.PinFile(stored)
 	descriptor.Files = []FileInfo{{Size: stored.Size, Hash: stored.Hash}}
-	return &PinnedSegment{store: s, stored: stored, descriptor: descriptor}
+	return &PinnedSegment{store: s, stored: stored, file: stored.File, descriptor: descriptor}
 }
 
 // Descriptor describes the file. The result must not be modified.
@@ -161,7 +175,7 @@ func (p *PinnedSegment) Descriptor() Descriptor { return p.descriptor }
 
 // CheckDamage returns an ErrCorruption if a read of the file has found damage.
 func (p *PinnedSegment) CheckDamage() error {
-	if p.stored.Damaged() {
+	if p.file.Damaged() {
 		return p.store.addDamageRemedy(fmt.Errorf("file %s: %w: it awaits a repair from another replica; see sensorlog status", p.stored.Path(), ErrCorruption))
 	}
 	return nil
@@ -173,7 +187,7 @@ func (p *PinnedSegment) ReadFile(file int, offset int64, dst []byte) (int, error
 	if file != 0 {
 		return 0, fmt.Errorf("file index %d is out of range: the segment has one file", file)
 	}
-	return p.stored.ReadVerified(dst, offset)
+	return p.file.ReadVerified(dst, offset)
 }
 
 // Release unpins the segment. Further calls do nothing.

@@ -17,7 +17,10 @@ func (r *Reader) SelectSegment(rank int, times row.TimeRange) (isFound bool, err
 	}
 	blocks := selected.index.Blocks
 	r.selectedBlockCount = sort.Search(len(blocks), func(i int) bool { return blocks[i].Times.Min > times.Max })
-	return true, nil
+	if selected.reader.File().IsStub() {
+		r.lastReadings, err = selected.reader.ReadLastReadings(r.lastReadings[:0], r.source)
+	}
+	return err == nil, err
 }
 
 // FindLastReading returns the field's undeleted reading with the greatest timestamp within times in the selected segment.
@@ -26,6 +29,13 @@ func (r *Reader) FindLastReading(field row.FieldIndex, times row.TimeRange) (tim
 	selected, walker := r.fragments[0], &r.lastCursor
 	blocks := selected.index.Blocks
 	walker.reset(r, selected, field, times, nil)
+	if selected.reader.File().IsStub() {
+		if last, isDecided := r.findStubReading(field, times, walker.Deleted); isDecided && last != nil {
+			return last.Timestamp, last.Value, true, nil
+		} else if isDecided {
+			return 0, row.Value{}, false, nil
+		}
+	}
 	for index := min(r.selectedBlockCount, walker.blockCount) - 1; index >= 0 && blocks[index].Times.Max >= times.Min; index-- {
 		if err := walker.loadBlock(index); err != nil {
 			return 0, row.Value{}, false, err

@@ -47,8 +47,9 @@ type Reader struct {
 
 	timestampColumns   segment.ColumnSet // The buffers of visitLists.
 	timestamps         []int64
-	lastCursor         cursor // The cursor of FindLastReading.
-	selectedBlockCount int    // The number of leading blocks that FindLastReading searches.
+	lastCursor         cursor                // The cursor of FindLastReading.
+	lastReadings       []segment.LastReading // Those of the current source, if the selected segment is a stub.
+	selectedBlockCount int                   // The number of leading blocks that FindLastReading searches.
 }
 
 // Attach makes a new or detached reader read state.
@@ -63,6 +64,7 @@ func (r *Reader) HasReadLayers() bool { return r.hasReadLayers }
 // Detach drops all references to the layers, and keeps the buffers.
 func (r *Reader) Detach() {
 	r.state = State{}
+	r.decoder.Objects = segment.ObjectAccess{}
 	if !r.hasReadLayers {
 		return
 	}

@@ -37,6 +37,9 @@ type Segment struct {
 	IsFast       bool                           // This process wrote the file with codec.Fast.
 	outliers     atomic.Pointer[[]row.SourceID] // The result of findOutliers, once it is known.
 
+	// AffectingIndex is a log index up to which some pending tombstone is known to hide data of a stub.
+	AffectingIndex atomicIndex
+
 	FailedCleanup atomic.Pointer[CleanupScope] // Set if a rewrite with that scope has met the segment's damage.
 }
 

@@ -28,8 +28,10 @@ const (
 	// So a flush does not rewrite the entries of a long history.
 	manifestVersion     = 1
 	baseManifestVersion = 2
-	// NewestVersion is written if an entry needs segment format version 3. It may have a base.
-	NewestVersion       = 3
+	// rollupStateVersion is written if an entry needs segment format version 3. It may have a base.
+	rollupStateVersion = 3
+	// NewestVersion has the same layout, and is written if an entry has listings or is a stub.
+	NewestVersion       = 4
 	manifestHeaderBytes = len(Magic) + 4
 	BasePrefix          = FileName + "-"
 	// BaseStepSegments is the number of segments by which the base grows.
@@ -61,8 +63,11 @@ func formatBaseName(hash []byte) string { return fmt.Sprintf("%s%x", BasePrefix,
 // Encode encodes segments, which follow those of the base with baseHash unless that is nil.
 func Encode(baseHash []byte, segments []*Segment) []byte {
 	version := uint32(manifestVersion)
-	if slices.ContainsFunc(segments, (*Segment).HasRollupState) {
+	if slices.ContainsFunc(segments, (*Segment).HasTieringState) {
 		version = NewestVersion
+		baseHash = segment.AppendBytes(nil, baseHash)
+	} else if slices.ContainsFunc(segments, (*Segment).HasRollupState) {
+		version = rollupStateVersion
 		baseHash = segment.AppendBytes(nil, baseHash)
 	} else if baseHash != nil {
 		version = baseManifestVersion
@@ -106,7 +111,7 @@ func (m *manifestFiles) decodeManifest(encoded []byte) (segments []*Segment, bas
 	case manifestVersion:
 	case baseManifestVersion:
 		baseHash = parser.Fixed(len(segment.Result{}.Hash))
-	case NewestVersion:
+	case rollupStateVersion, NewestVersion:
 		baseHash = parser.Bytes()
 	default:
 		return nil, "", fmt.Errorf("%s: %w %d, expected at most %d", m.LocateManifest(), segment.ErrUnsupportedVersion, version, NewestVersion)
@@ -157,7 +162,7 @@ func (m *manifestFiles) readBase(name string) ([]*Segment, error) {
 // the base's hash, or nil if they are too few, and the other segments.
 func (m *manifestFiles) writeBase(segments []*Segment) (baseHash []byte, rest []*Segment, err error) {
 	count := len(segments)
-	for count > 0 && !m.options.IsFull(segments[count-1]) {
+	for count > 0 && !m.options.IsFull(segments[count-1]) && !segments[count-1].IsStub() {
 		count--
 	}
 	count -= count % BaseStepSegments

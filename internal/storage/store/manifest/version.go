@@ -18,6 +18,7 @@ type Version struct {
 	Segments []*Segment
 	Rollups  *RollupSet
 	Files    []*StoredFile // The segments, and then the rollup files.
+	Objects  ObjectList
 	pendingTombstones
 
 	Durable    segment.Position // The last entry that the segments cover.
@@ -48,6 +49,9 @@ type Version struct {
 	// Options.PrepareVersion sets these fields, so that polling for background work plans nothing.
 	NeedsMerge, NeedsIdleMerge atomic.Bool
 	UpdateDueSeconds           atomic.Int64 // The Unix time at which the rollups need an update.
+
+	// IsSeenByTiering is set once the tiering has looked for work in this version.
+	IsSeenByTiering atomic.Bool
 
 	references int // Options.Mutex guards it.
 }
@@ -144,15 +148,12 @@ func (v *Version) ChoosePurgeFloors() segment.Floors {
 }
 
 // FindUncoveredIndex returns the first index from subject.First on that no other intact segment covers.
-// Those segments ascend by first index as well, unless one of them is redundant.
+// For an intact stub, only later stubs count.
 func FindUncoveredIndex(segments []*Segment, subject *Segment) topology.LogIndex {
-	index := subject.First
-	for _, other := range segments {
-		if other.First <= index && index <= other.Last.Index && other != subject && !other.Damaged() {
-			index = other.Last.Index + 1
-		}
+	if subject.IsStub() && !subject.Damaged() {
+		return findIndexWithoutLaterStub(segments, subject.Listing, subject)
 	}
-	return index
+	return findIndexOutside(segments, subject.First, func(other *Segment) bool { return other != subject })
 }
 
 // insertSegment returns a new list with added, and without the segments that intact ones make redundant.

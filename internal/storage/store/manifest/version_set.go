@@ -21,6 +21,8 @@ type Options struct {
 	Mutex *sync.Mutex
 	// Format limits the versions of the manifests that are written.
 	Format *topology.ClusterFormat
+	// ClusterID selects the listings that count.
+	ClusterID string
 	// IsFull reports whether merges no longer replace a segment, so that it can move to the manifest's base.
 	IsFull func(*Segment) bool
 	// PrepareVersion is called with each version before it becomes the current one.
@@ -93,6 +95,7 @@ func (s *VersionSet) newVersion(segments []*Segment, rollups *RollupSet, pending
 	}
 	next.BatchTimes.Sort()
 	next.addRollups(rollups)
+	next.Objects = buildObjectList(next, s.options.ClusterID)
 	s.options.PrepareVersion(next)
 	return next
 }
@@ -139,6 +142,9 @@ func (s *VersionSet) CommitRollups(edit func(next *RollupSet, current *Version))
 		if !isListed[stored] {
 			cleanedIndex = min(cleanedIndex, stored.CleanedIndex.Load())
 		}
+	}
+	if previous.Objects.PendingStubIndex > 0 { // The files may be a peer's, whose records any later tombstone can cut.
+		cleanedIndex = min(cleanedIndex, rollups.Index)
 	}
 	pending, err := updateTombstones(previous, previous.Segments, rollups, nil, cleanedIndex)
 	if err != nil {

@@ -43,6 +43,7 @@ type Table struct {
 	Times                  row.TimeRange
 	Batches                dedup.Records
 	Tombstones             []Tombstone
+	Listings               []*segment.Listing
 	sources                []row.SourceID // Those with rows, in the order of their first rows.
 	// DefinedFields lists the series that the commands defined, in order. Only the writer uses it until the seal.
 	DefinedFields []series.Range

@@ -36,54 +36,61 @@ type Policy struct {
 	FanIn, UnmergedSegments int
 	MaxSegmentBytes         int64
 	Now                     func() time.Time
+
+	// CanMerge selects the segments that merge with others, and CanRewrite those that are rewritten without deleted and expired data.
+	// If nil, they select all but stubs.
+	CanMerge, CanRewrite func(*manifest.Version, *manifest.Segment) bool
+	// KeepsEmptyTail, unless nil, reports whether the newest segments without readings merge only with each other. No upload
+	// is due for them, so no object would ever cover a segment that ends with them.
+	KeepsEmptyTail func(*manifest.Version) bool
 }
 
 // computeWeight measures a segment by its readings, because its size shrinks with every merge.
 func computeWeight(stored *manifest.Segment) float64 {
-	return float64(max(stored.ReadingCount, stored.Size/16, minSegmentWeight))
+	return float64(max(stored.ReadingCount, stored.DataBytes()/16, minSegmentWeight))
 }
 
 // PlanMerge returns the neighbors that merge next, or one segment to rewrite, or nil.
 func (p *Policy) PlanMerge(current *manifest.Version) []*manifest.Segment {
 	eligible := current.Segments[:max(0, len(current.Segments)-p.UnmergedSegments)]
 	var inputs []*manifest.Segment
-	p.visitRuns(eligible, func(run []*manifest.Segment, closed bool) {
+	p.visitRuns(current, eligible, func(run []*manifest.Segment, closed bool) {
 		if chosen := p.chooseTier(run); chosen != nil {
 			inputs = chosen
 		} else if closed && len(run) > 1 {
-			inputs = p.limitInputs(run)
+			inputs = p.LimitInputs(run)
 		}
 	})
 	if inputs != nil {
 		return inputs
 	}
-	return planCleanup(current)
+	return p.PlanCleanup(current)
 }
 
 // PlanCompaction is PlanMerge without the wait for a full tier and without sparing the newest segments.
 func (p *Policy) PlanCompaction(current *manifest.Version) []*manifest.Segment {
 	var inputs []*manifest.Segment
-	p.visitRuns(current.Segments, func(run []*manifest.Segment, _ bool) {
+	p.visitRuns(current, current.Segments, func(run []*manifest.Segment, _ bool) {
 		if len(run) > 1 {
-			inputs = p.limitInputs(run[max(0, len(run)-2*p.FanIn):])
+			inputs = p.LimitInputs(run[max(0, len(run)-2*p.FanIn):])
 		}
 	})
 	for rank, stored := range current.Segments {
-		if inputs == nil && stored.HasBatchIDs && !dedup.IsRecent(stored.FlushSeconds, p.Now()) && !stored.Damaged() {
+		if inputs == nil && stored.HasBatchIDs && !dedup.IsRecent(stored.FlushSeconds, p.Now()) && !stored.Damaged() && isSelected(p.CanMerge, current, stored) {
 			inputs = current.Segments[rank : rank+1]
 		}
 	}
 	if inputs != nil {
 		return inputs
 	}
-	return planCleanup(current)
+	return p.PlanCleanup(current)
 }
 
 // PlanIdleMerge returns the most neighbors at the end of a run of which none outweighs the others by far, or nil.
 // Each rewrite thus grows a reading's segment by half, and a few late readings leave a large segment alone.
 // Otherwise it returns a segment that has yet to get the dense encoding.
 func (p *Policy) PlanIdleMerge(current *manifest.Version) (inputs []*manifest.Segment) {
-	p.visitRuns(current.Segments, func(run []*manifest.Segment, _ bool) {
+	p.visitRuns(current, current.Segments, func(run []*manifest.Segment, _ bool) {
 		var total, greatest float64
 		var totalBytes int64
 		for start := len(run) - 1; start >= max(0, len(run)-2*p.FanIn); start-- {
@@ -95,7 +102,7 @@ func (p *Policy) PlanIdleMerge(current *manifest.Version) (inputs []*manifest.Se
 		}
 	})
 	for rank, stored := range current.Segments {
-		if inputs == nil && stored.IsFast && stored.ReadingCount > 0 && !p.IsFull(stored) && !stored.Damaged() {
+		if inputs == nil && stored.IsFast && stored.ReadingCount > 0 && !p.IsFull(stored) && !stored.Damaged() && isSelected(p.CanMerge, current, stored) {
 			inputs = current.Segments[rank : rank+1]
 		}
 	}
@@ -104,17 +111,27 @@ func (p *Policy) PlanIdleMerge(current *manifest.Version) (inputs []*manifest.Se
 
 // IsFull reports whether a segment is merged no further.
 func (p *Policy) IsFull(stored *manifest.Segment) bool {
-	return p.measureInput(stored) >= p.MaxSegmentBytes/fullSegmentDivisor
+	return p.measureInput(stored) >= p.FullBytes()
+}
+
+// FullBytes returns the size from which a segment is full.
+func (p *Policy) FullBytes() int64 { return p.MaxSegmentBytes / fullSegmentDivisor }
+
+func isSelected(selector func(*manifest.Version, *manifest.Segment) bool, current *manifest.Version, stored *manifest.Segment) bool {
+	if selector == nil {
+		return !stored.IsStub()
+	}
+	return selector(current, stored)
 }
 
 // measureInput returns the segment's share of MaxSegmentBytes: its size, or its share of MaxMergedDefinitionsBytes if that is greater.
 func (p *Policy) measureInput(stored *manifest.Segment) int64 {
-	return max(stored.Size, stored.Definitions.Length*(p.MaxSegmentBytes/MaxMergedDefinitionsBytes))
+	return max(stored.DataBytes(), stored.Definitions.Length*(p.MaxSegmentBytes/MaxMergedDefinitionsBytes))
 }
 
 func sumSizes(segments []*manifest.Segment) (total int64) {
 	for _, stored := range segments {
-		total += stored.Size
+		total += stored.DataBytes()
 	}
 	return total
 }
@@ -129,14 +146,17 @@ func (p *Policy) ChooseEffort(inputs []*manifest.Segment) codec.Effort {
 
 // visitRuns visits the maximal runs of neighbors that can merge, oldest first. A run is closed if a full
 // segment follows it, so that it cannot grow.
-func (p *Policy) visitRuns(segments []*manifest.Segment, visit func(run []*manifest.Segment, closed bool)) {
-	start := 0
+func (p *Policy) visitRuns(current *manifest.Version, segments []*manifest.Segment, visit func(run []*manifest.Segment, closed bool)) {
+	start, emptyTailRank := 0, len(current.Segments)
+	for keeps := p.KeepsEmptyTail != nil && p.KeepsEmptyTail(current); keeps && emptyTailRank > 0 && current.Segments[emptyTailRank-1].ReadingCount == 0; {
+		emptyTailRank--
+	}
 	for rank, stored := range segments {
 		full := p.IsFull(stored)
-		if full || stored.Damaged() {
-			visit(segments[start:rank], full)
+		if canMerge := isSelected(p.CanMerge, current, stored); full || stored.Damaged() || !canMerge {
+			visit(segments[start:rank], full && canMerge)
 			start = rank + 1
-		} else if rank > start && stored.First > segments[rank-1].Last.Index+1 { // Only a damaged segment covers the gap.
+		} else if rank > start && (rank == emptyTailRank || stored.First > segments[rank-1].Last.Index+1) { // Only a damaged segment covers such a gap.
 			visit(segments[start:rank], false)
 			start = rank
 		}
@@ -159,7 +179,7 @@ func (p *Policy) chooseTier(run []*manifest.Segment) (inputs []*manifest.Segment
 			end--
 		}
 		if count := chooseInputCount(run[0], fanIn); end >= count {
-			inputs = p.limitInputs(run[:count])
+			inputs = p.LimitInputs(run[:count])
 		}
 		run = run[end:]
 	}
@@ -176,8 +196,8 @@ func chooseInputCount(oldest *manifest.Segment, fanIn int) int {
 	return fanIn/2 + int(oldest.Hash[0])%fanIn
 }
 
-// limitInputs returns the longest prefix of run that one merge admits.
-func (p *Policy) limitInputs(run []*manifest.Segment) []*manifest.Segment {
+// LimitInputs returns the longest prefix of run that one merge admits.
+func (p *Policy) LimitInputs(run []*manifest.Segment) []*manifest.Segment {
 	var totalBytes int64
 	for count, stored := range run {
 		totalBytes += p.measureInput(stored)
@@ -188,11 +208,11 @@ func (p *Policy) limitInputs(run []*manifest.Segment) []*manifest.Segment {
 	return run
 }
 
-// planCleanup returns a segment from which a rewrite can remove deleted or expired data, or nil.
-func planCleanup(current *manifest.Version) []*manifest.Segment {
+// PlanCleanup returns a segment from which a rewrite can remove deleted or expired data, or nil.
+func (p *Policy) PlanCleanup(current *manifest.Version) []*manifest.Segment {
 	floors := current.ChoosePurgeFloors()
 	for rank, stored := range current.Segments {
-		if needsCleanup(current, stored, floors, minExpiredQuantiles) {
+		if needsCleanup(current, stored, floors, minExpiredQuantiles) && isSelected(p.CanRewrite, current, stored) {
 			return current.Segments[rank : rank+1]
 		}
 	}
@@ -201,7 +221,7 @@ func planCleanup(current *manifest.Version) []*manifest.Segment {
 
 // NeedsReclaim reports whether a rewrite can remove deleted data from a segment, or enough data below floors for a nearly full disk.
 func NeedsReclaim(current *manifest.Version, stored *manifest.Segment, floors segment.Floors) bool {
-	return needsCleanup(current, stored, floors, minReclaimedQuantiles)
+	return !stored.IsStub() && needsCleanup(current, stored, floors, minReclaimedQuantiles)
 }
 
 func needsCleanup(current *manifest.Version, stored *manifest.Segment, floors segment.Floors, minQuantiles int) bool {

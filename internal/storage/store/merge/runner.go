@@ -69,18 +69,36 @@ func (r *Runner) runWithPriority(ctx context.Context, current *manifest.Version,
 }
 
 func (r *Runner) mergeSegments(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, effort codec.Effort, priority diskspace.Priority) error {
+	stored, err := r.writeSegment(ctx, current, inputs, effort, priority)
+	if stored == nil {
+		return err
+	}
+	defer r.Versions.UnpinFile(&stored.StoredFile)
+	failpoint.Reach(failpoint.BeforeMergeSwitch)
+	defer failpoint.Reach(failpoint.AfterMergeSwitch)
+	return r.Commit(stored)
+}
+
+// Write returns the dense net effect of inputs as a segment that it does not commit, and that the caller unpins. It reads the
+// objects of stubs. The result is nil if the pending tombstones of a single input hide nothing in it.
+func (r *Runner) Write(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, priority diskspace.Priority) (*manifest.Segment, error) {
+	return r.writeSegment(ctx, current, inputs, codec.Compact, priority)
+}
+
+func (r *Runner) writeSegment(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, effort codec.Effort, priority diskspace.Priority,
+) (*manifest.Segment, error) {
 	job := &job{runner: r, effort: effort, version: current, inputs: inputs, floors: current.ChoosePurgeFloors()}
 	if needed, err := job.checkNeeded(); !needed || err != nil {
-		return err
+		return nil, err
 	}
 	space := r.Versions.Disk.NewReservation(priority)
 	defer space.Release()
-	if priority != diskspace.Reclaim { // That output may be far smaller than its input, so it reserves as it grows.
+	if priority != diskspace.Reclaim && (len(inputs) > 1 || !inputs[0].IsStub()) { // That output may be far smaller than its input, so it reserves as it grows.
 		if err := space.Require(sumSizes(inputs)); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	header := segment.Header{First: math.MaxUint64, Floors: segment.NoFloors, PurgedFloors: job.floors}
+	header := segment.Header{First: math.MaxUint64, Floors: segment.NoFloors, PurgedFloors: job.floors, Listings: manifest.MergeListings(inputs)}
 	flushSeconds := int64(math.MinInt64)
 	span := dedup.EmptySpan
 	for _, input := range inputs {
@@ -106,7 +124,7 @@ func (r *Runner) mergeSegments(ctx context.Context, current *manifest.Version, i
 	// A tombstone stays until its range expires, even if no older segment exists: a repair can insert one.
 	tombstones, err := manifest.ReadTombstones(inputs)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	tombstones = slices.DeleteFunc(tombstones, func(tombstone *segment.Tombstone) bool {
 		return tombstone.Times.Max < header.Floors.Rollups && len(tombstone.Dropped) == 0
@@ -120,14 +138,11 @@ func (r *Runner) mergeSegments(ctx context.Context, current *manifest.Version, i
 		return result, err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer r.Versions.UnpinFile(&stored.StoredFile)
 	stored.RecentSpan, stored.IsFast = span, effort == codec.Fast
 	stored.CleanedIndex.Store(current.Durable.Index)
-	failpoint.Reach(failpoint.BeforeMergeSwitch)
-	defer failpoint.Reach(failpoint.AfterMergeSwitch)
-	return r.Commit(stored)
+	return stored, nil
 }
 
 // Workspace is the scratch memory of one merge. Its zero value is ready for use.
@@ -168,6 +183,7 @@ func (j *job) write(ctx context.Context, file vfs.File, header segment.Header, t
 		workspace.streams = append(workspace.streams, new(segmentStream))
 	}
 	streams := workspace.streams[:len(j.inputs)]
+	workspace.decoder.Objects = segment.ObjectAccess{Context: ctx}
 	batchInputs := make([]*dedup.MergeInput, len(streams))
 	var definitions [][]byte
 	for i, input := range j.inputs {

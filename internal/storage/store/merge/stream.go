@@ -10,9 +10,9 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
-// canSkipUnread reports whether the input is damaged, and all that the current source has within times is deleted or has expired.
+// canSkipUnread reports whether the input is damaged or a stub, and all that the current source has within times is deleted or has expired.
 func (s *segmentStream) canSkipUnread(times row.TimeRange) bool {
-	if !s.reader.File().Damaged() {
+	if file := s.reader.File(); !file.Damaged() && !file.IsStub() {
 		return false
 	}
 	return times.Max < s.job.floors.Readings || slices.ContainsFunc(s.tombstones, func(tombstone *segment.Tombstone) bool {
@@ -36,7 +36,7 @@ type segmentStream struct {
 
 func (s *segmentStream) reset(job *job, stored *manifest.Segment, decoder *segment.Decoder) {
 	access := segment.SequentialAccess
-	if stored.Damaged() { // A readahead would reach the damage in a skipped block.
+	if stored.Damaged() || stored.ObjectFault() != nil { // A readahead would reach the damage in a skipped block.
 		access = segment.RandomAccess
 	}
 	s.reader.Reset(stored.File, decoder, access)

@@ -2,9 +2,11 @@ package rollups
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -88,8 +90,15 @@ func (d Directions) ListSelectors() (selectors []string) {
 }
 
 func (d Directions) parseSelectors() ([][]*labels.Matcher, error) {
-	return directionsParser.ParseMetricSelectors(append(d.ListSelectors(), DefaultDirections, releasedDirections))
+	declared, err := directionsParser.ParseMetricSelectors(d.ListSelectors())
+	defaults, defaultsErr := parseDefaultDirections()
+	return append(declared, defaults...), errors.Join(err, defaultsErr)
 }
+
+// parseDefaultDirections saves each job the milliseconds in which the case-insensitive expressions compile.
+var parseDefaultDirections = sync.OnceValues(func() ([][]*labels.Matcher, error) {
+	return directionsParser.ParseMetricSelectors([]string{DefaultDirections, releasedDirections})
+})
 
 // ParseStoredDirections returns the declaration in segment.Header.Directions, without the selector of replacedFloorFormat.
 func ParseStoredDirections(stored string) Directions {

@@ -128,6 +128,7 @@ func (r *Reader) openArchiveReader() *layers.Reader {
 		r.archiveReader = new(layers.Reader)
 	}
 	r.archiveReader.Attach(*r.layers.State())
+	r.archiveReader.SetObjectAccess(r.layers.ObjectAccess())
 	return r.archiveReader
 }
 

@@ -35,6 +35,7 @@ type job struct {
 
 	directions map[segment.SeriesID]bool
 	collector  recordCollector
+	piece      row.TimeRange // The result of choosePiece, or empty.
 }
 
 // Space is the disk space for the files of a task.
@@ -58,6 +59,8 @@ func (p *Planner) Run(ctx context.Context, reader *Reader, work Task, space Spac
 	job := &job{ctx: ctx, planner: p, versions: reader.versions, version: reader.version, catalog: reader.layers.State().Catalog, reader: reader, space: space}
 	job.buffers = p.Memory.NewReservation(memory.Maintenance)
 	defer job.buffers.Release()
+	job.piece = segment.NoTime
+	job.allowObjectReads()
 	job.directions, err = Directions(job.version.Rollups.Directions).selectSeries(job.catalog)
 	if err == nil {
 		err = work(job)
@@ -69,6 +72,10 @@ func (p *Planner) Run(ctx context.Context, reader *Reader, work Task, space Spac
 		if output != nil {
 			job.versions.UnpinFile(&output.stored.StoredFile)
 		}
+	}
+	if job.noteObjectError(err) && job.piece != segment.NoTime {
+		p.deferDays(job.piece)
+		return nil
 	}
 	if errors.Is(err, segment.ErrCorruption) && job.version.Rollups.HasDamagedDerived() {
 		job.versions.HasDamagedRollups.Store(true) // The next job drops the file.
@@ -218,7 +225,7 @@ func (j *job) choosePiece(times row.TimeRange) row.TimeRange {
 	var samples []sample
 	for _, stored := range j.version.Segments {
 		for _, quantile := range stored.Quantiles {
-			samples = append(samples, sample{quantile, stored.Size / segment.QuantileCount})
+			samples = append(samples, sample{quantile, stored.DataBytes() / segment.QuantileCount})
 		}
 	}
 	for _, stored := range j.version.Rollups.Finals {
@@ -237,5 +244,6 @@ func (j *job) choosePiece(times row.TimeRange) row.TimeRange {
 			break
 		}
 	}
+	j.piece = times
 	return times
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
@@ -39,6 +40,8 @@ type Planner struct {
 	Logger      *slog.Logger
 	// WrittenBytes counts the bytes of the rollup files.
 	WrittenBytes *atomic.Int64
+	Now          func() time.Time
+	Objects      *ObjectState
 }
 
 // Task is one piece of background work on the rollups.
@@ -53,7 +56,7 @@ func (p *Planner) computeRollupJobBytes() int64 {
 // ChooseUpdate returns the segments that the next update covers, and the Unix time at which it is due.
 func (p *Planner) ChooseUpdate(current *manifest.Version) (inputs []*manifest.Segment, dueSeconds int64) {
 	pending := current.ListPendingSegments()
-	if len(pending) == 0 || !current.CanWriteRollups() {
+	if len(pending) == 0 || !current.CanWriteRollups() || p.AwaitsPeerCopy(current) {
 		return nil, NeverDue
 	}
 	var greatest int64
@@ -88,9 +91,9 @@ func (p *Planner) ChooseUpdate(current *manifest.Version) (inputs []*manifest.Se
 // PlanUpdate returns the task that covers the leading inputs, as many as one job admits.
 func (p *Planner) PlanUpdate(inputs []*manifest.Segment) Task {
 	count := 1
-	totalBytes := inputs[0].Size
-	for count < len(inputs) && totalBytes+inputs[count].Size <= p.computeRollupJobBytes() {
-		totalBytes += inputs[count].Size
+	totalBytes := inputs[0].DataBytes()
+	for count < len(inputs) && totalBytes+inputs[count].DataBytes() <= p.computeRollupJobBytes() {
+		totalBytes += inputs[count].DataBytes()
 		count++
 	}
 	return func(j *job) error { return j.updateRollups(inputs[:count]) }
@@ -133,24 +136,25 @@ func declareDirections(next *manifest.RollupSet, current *manifest.Version) {
 // PlanAfterMerges returns the task that is due when it is not the turn of a merge of segments, or nil. It takes an update that is
 // due by nowSeconds.
 func (p *Planner) PlanAfterMerges(current *manifest.Version, nowSeconds int64) Task {
-	if !current.CanWriteRollups() {
+	if !current.CanWriteRollups() || p.AwaitsPeerCopy(current) {
 		return nil
 	}
 	if inputs, dueSeconds := p.ChooseUpdate(current); inputs != nil && dueSeconds <= nowSeconds {
 		return p.PlanUpdate(inputs)
 	}
 	rollups := current.Rollups
-	if task := planFinalization(current); task != nil {
+	isFinalizationDeferred := p.loadDeferredDays().days.Overlaps(row.TimeRange{Min: current.FinalFloor, Max: current.FinalFloor})
+	if task := planFinalization(current); task != nil && !isFinalizationDeferred {
 		return task
 	}
-	if len(rollups.Invalid) > 0 {
-		return PlanRebuild(rollups.Invalid[0])
+	if days := p.removeDeferredDays(rollups.Invalid); len(days) > 0 {
+		return PlanRebuild(days[0])
 	}
-	if len(rollups.Outdated) > 0 {
-		return PlanRebuild(rollups.Outdated[0])
+	if days := p.removeDeferredDays(rollups.Outdated); len(days) > 0 {
+		return PlanRebuild(days[0])
 	}
-	if len(rollups.Undeclared) > 0 {
-		return func(j *job) error { return j.rebuildRollups(rollups.Undeclared[0], false) }
+	if days := p.removeDeferredDays(rollups.Undeclared); len(days) > 0 {
+		return func(j *job) error { return j.rebuildRollups(days[0], false) }
 	}
 	return PlanCleanup(current)
 }

@@ -29,6 +29,8 @@ type updater struct {
 	rowCount int             // The number of rows in the fragments that modify those buckets.
 	minDepth uint8
 
+	unreadDays segment.TimeSet // Those whose records could not be computed for lack of an object.
+
 	days, input, dirty, finerDirty segment.TimeSet
 	oldDays, old                   []rollup.Record
 	finer, output, scratch         []rollup.Record
@@ -39,6 +41,10 @@ func (j *job) updateRollups(inputs []*manifest.Segment) error {
 	current := j.version
 	firstRank := slices.Index(current.Segments, inputs[0])
 	retained := segment.From(max(current.FinalFloor, j.reader.floors.Rollups))
+	inputTimes := segment.NoTime
+	for _, stored := range inputs {
+		inputTimes = segment.Union(inputTimes, segment.Union(stored.Times, stored.ArchiveTimes))
+	}
 	u := &updater{job: j}
 	j.reader.clearStaleBuckets()
 	err := j.visitSources(func(selection catalog.Selection) error {
@@ -48,7 +54,7 @@ func (j *job) updateRollups(inputs []*manifest.Segment) error {
 			}
 		}
 		if err := u.findModifiedBuckets(selection, retained, current.Rollups.Index+1); err != nil {
-			return err
+			return u.invalidateUnreadDays(segment.Intersect(inputTimes, retained), err)
 		}
 		u.addDeletionEdges()
 		u.modified = u.modified.Clip(retained)
@@ -69,6 +75,7 @@ func (j *job) updateRollups(inputs []*manifest.Segment) error {
 	}
 	return j.commit(func(next *manifest.RollupSet, _ *manifest.Version, written []*manifest.Rollup) {
 		next.AppendDerived(written)
+		next.Invalid = next.Invalid.AddWidened(u.unreadDays, segment.Day)
 		next.Index = inputs[len(inputs)-1].Last.Index
 	})
 }
@@ -150,7 +157,7 @@ func (u *updater) updateSeries(field row.FieldIndex, newDepth uint8) error {
 			if old.depth == finestDepth {
 				u.dirty = append(u.dirty[:0], u.input...)
 			}
-			if err := u.recomputeLevels(field, depth); err != nil {
+			if err := u.invalidateUnreadDays(run, u.recomputeLevels(field, depth)); err != nil {
 				return err
 			}
 			batch = segment.Intersect(batch, segment.After(run.Max))

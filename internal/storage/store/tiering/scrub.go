@@ -1,0 +1,76 @@
+package tiering
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+)
+
+// scrubIntervalSeconds is the time between a leader's searches for missing objects. One takes a request per 1,000 objects.
+const scrubIntervalSeconds = 600
+
+// chooseScrubJob checks whether a lost object is back. A leader also looks for missing objects, so that they show before a query needs one.
+func (w *Worker) chooseScrubJob(current *manifest.Version, request Request) (name string, _ job) {
+	if w.isDelayed(scrubJobName) {
+		return "", nil
+	}
+	var lost []*manifest.Segment
+	for _, stored := range current.Segments {
+		if stored.ObjectFault() != nil {
+			lost = append(lost, stored)
+		}
+	}
+	isDue := request.Term != 0 && len(current.Objects.Listings) > 0 && w.Now().Unix() >= w.scrubSeconds
+	if !isDue && len(lost) == 0 {
+		return "", nil
+	}
+	return scrubJobName, func(ctx context.Context) (*segment.Listing, error) {
+		if isDue {
+			if err := w.findMissingObjects(ctx, current); err != nil {
+				return nil, err
+			}
+			w.scrubSeconds = w.Now().Unix() + scrubIntervalSeconds
+		}
+		for i := range lost { // One failure ends the job, so each job starts elsewhere.
+			if err := lost[(request.Random[0]%uint64(len(lost))+uint64(i))%uint64(len(lost))].ProbeObject(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return nil, nil
+	}
+}
+
+// splitURL returns the parts of url before and after its last slash.
+func splitURL(url string) (directory, name string) {
+	index := strings.LastIndexByte(url, '/')
+	return url[:max(index, 0)], url[index+1:]
+}
+
+// findMissingObjects records a fault in each stub whose object is absent.
+func (w *Worker) findMissingObjects(ctx context.Context, current *manifest.Version) error {
+	namesByDirectory := map[string][]string{}
+	for _, stored := range current.Segments {
+		if !stored.IsStub() || stored.ObjectFault() != nil {
+			continue
+		}
+		directory, name := splitURL(stored.Listing.ObjectURL())
+		names, isListed := namesByDirectory[directory]
+		if !isListed {
+			var err error
+			if names, err = w.Node.Store.List(ctx, directory); err != nil {
+				return err
+			}
+			namesByDirectory[directory] = names
+		}
+		if _, exists := slices.BinarySearch(names, name); !exists {
+			if err := stored.ProbeObject(ctx); err != nil && !errors.Is(err, segment.ErrObjectLost) {
+				return err
+			}
+		}
+	}
+	return nil
+}

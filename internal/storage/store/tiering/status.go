@@ -1,0 +1,60 @@
+package tiering
+
+import (
+	"cmp"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+)
+
+// Status describes the tiering of one replica.
+type Status struct {
+	// LocalBytes is the size of all its segments, stubs and rollup files. StubBytes is the part in stubs.
+	LocalBytes, StubBytes int64
+	// ObjectCount and ObjectBytes describe the list.
+	ObjectCount int
+	ObjectBytes int64
+	// BacklogBytes is the size of the local segments with readings that are due by their age.
+	BacklogBytes int64
+	// LostObjectCount is the number of stubs whose object was found to be missing or damaged.
+	LostObjectCount int
+	// Err describes a lost object or a failed job.
+	Err error
+}
+
+// Describe does no I/O.
+func (w *Worker) Describe(current *manifest.Version) Status {
+	status := Status{LocalBytes: current.SizeBytes + current.RollupBytes, ObjectCount: len(current.Objects.Listings)}
+	for _, listing := range current.Objects.Listings {
+		status.ObjectBytes += listing.Object.Size + listing.StubBody.Size
+	}
+	for _, stored := range current.Segments {
+		if stored.IsStub() {
+			status.StubBytes += stored.Size
+		} else if w.isBacklog(stored) {
+			status.BacklogBytes += stored.Size
+		}
+		if fault := stored.ObjectFault(); fault != nil {
+			status.LostObjectCount++
+			status.Err = cmp.Or(status.Err, fault)
+		}
+	}
+	status.Err = cmp.Or(status.Err, w.findFailure())
+	return status
+}
+
+func (w *Worker) isBacklog(stored *manifest.Segment) bool {
+	settings := w.Node.Settings()
+	return settings.Location != "" && !stored.IsStub() && stored.ReadingCount > 0 && w.isOlder(stored, settings.After)
+}
+
+// FindBacklogIndex returns the last index of the segments in Status.BacklogBytes that start by limit, or 0. Objects that cover
+// the log through it let this replica drop them.
+func (w *Worker) FindBacklogIndex(current *manifest.Version, limit topology.LogIndex) (index topology.LogIndex) {
+	for _, stored := range current.Segments {
+		if stored.First <= limit && w.isBacklog(stored) {
+			index = stored.Last.Index
+		}
+	}
+	return index
+}
