@@ -20,7 +20,7 @@ const (
 
 	diskReserveRemedy = "The remaining space is reserved for `sensorlog delete` and `sensorlog retention set`. Run one of them, enlarge the disks, or add nodes."
 
-	downloadSpaceRemedy = "Move any replicas/shards/*/quarantine in its data directory to another disk, free other space, or run `sensorlog node remove NAME`."
+	downloadSpaceRemedy = "Move any replicas/shards/*/quarantine in its data directory to another disk, free other space, delete data, or run `sensorlog node remove NAME`."
 )
 
 func (list *problemList) addDiskProblems(node NodeStatus) {

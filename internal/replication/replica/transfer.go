@@ -416,16 +416,20 @@ func (r *segmentReceiver) installRollups(d *download) {
 func (r *segmentReceiver) endDownload(d *download, err error) {
 	g := d.group
 	g.transfer.isInstallingRollups = false
+	hasLackedSpace := g.transfer.lacksSpace
 	g.transfer.lacksSpace = err != nil && (g.transfer.lacksSpace || errors.Is(err, syscall.ENOSPC))
 	if err == nil {
 		g.transfer.failureCount = 0
 	} else if d.ctx.Err() == nil {
 		g.transfer.failureCount++
 		g.transfer.retryTick = r.now + transferRetryTicks
-		if errors.Is(err, syscall.ENOSPC) { // That may last for days.
+		isFull := errors.Is(err, syscall.ENOSPC) // That may last for days, and the status reports it.
+		if isFull {
 			g.transfer.retryTick = r.now + ticksPerSecond
 		}
-		r.options.Logger.Info("segment download failed and is retried", "shard", g.shard, "from", d.from, "index", d.index, "error", err)
+		if !isFull || !hasLackedSpace {
+			r.options.Logger.Info("segment download failed and is retried", "shard", g.shard, "from", d.from, "index", d.index, "error", err)
+		}
 	}
 	d.cancel()
 	r.env.Run(func() {

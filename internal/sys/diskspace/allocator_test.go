@@ -127,3 +127,14 @@ func TestBallastIsAllocatedOnTheRealFileSystem(t *testing.T) {
 		t.Fatalf("the ballast takes %d bytes, expected at least %d", actual, testDemand.computeBallastBytes())
 	}
 }
+
+func TestBallastKeepsNoSurplusOnANearlyFullVolume(t *testing.T) {
+	allocator, disk := newTestAllocator()
+	requireError(t, allocator.ResizeBallast(), nil)
+	disk.SetCapacity(testDemand.Headroom(Batch))
+	allocator.Measure()
+	requireError(t, allocator.ResizeBallast(), nil)
+	if actual := allocator.Measure()[Batch]; actual != 0 {
+		t.Fatalf("%d bytes are spare on a volume of exactly the reserve, expected 0", actual)
+	}
+}

@@ -86,7 +86,7 @@ func (b *ballast) runWithSpace(sizeBytes int64, operation func() error) error {
 	}
 }
 
-// ResizeBallast makes the ballast file follow the demand, as far as the volume has room. It rarely changes the file.
+// ResizeBallast makes the ballast file follow the demand, as far as the volume has room. It rarely changes the file, unless the volume is nearly full.
 func (a *Allocator) ResizeBallast() error {
 	freeBytes, err := a.fileSystem.FreeBytes(a.directory)
 	if err != nil {
@@ -95,13 +95,18 @@ func (a *Allocator) ResizeBallast() error {
 	a.mutex.Lock()
 	demand := a.demand
 	freeBytes -= a.reservedBytes
+	isScarce := a.spare[Optional] < 0
 	a.mutex.Unlock()
 	minBytes := demand.computeBallastBytes()
-	demand.FlushBytes *= 2
-	targetBytes := demand.computeBallastBytes()
+	targetBytes, maxBytes := minBytes, minBytes
+	if !isScarce { // A surplus spares most changes of the file, but does not count as free space.
+		demand.FlushBytes *= 2
+		targetBytes = demand.computeBallastBytes()
+		maxBytes = 2 * targetBytes
+	}
 	_, err = a.ballast.resize(func(sizeBytes int64) int64 {
 		// As much stays free as is taken, so that ordinary writes rarely need the ballast.
-		if sizeBytes > 2*targetBytes || sizeBytes < minBytes && targetBytes-sizeBytes <= freeBytes/2 {
+		if sizeBytes > maxBytes || sizeBytes < minBytes && targetBytes-sizeBytes <= freeBytes/2 {
 			return targetBytes
 		}
 		return sizeBytes
