@@ -12,4 +12,4 @@
 
 **Cost.** A backup waits about 20 s for space instead of 5 minutes.
 
-**What remains.** Deletions and retention cannot free a disk that is completely full (`TestKnownIssueDeletionNeedsFreeDiskSpace`). Writes now [leave a reserve](writes-fill-disks-completely.md) for them.
+**What remains.** Deletions and retention cannot free a disk that is completely full and has no [ballast](../disk-space.md). Writes now [leave a reserve](writes-fill-disks-completely.md) for them.

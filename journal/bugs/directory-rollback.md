@@ -64,3 +64,4 @@ A defense against a fault outside the model caused an outage inside it. The tabl
 **What remains.** A power loss of most voters beside a shard without any replica still blocks. A wrong vouch for one old disk, and two memory snapshots, no longer do; both already lose writes.
 
 **Test.** `TestShardThatIsDownBlocksNewTurbinesOnlyAfterMostVotersRebooted` replaces the known issue's, whose shard had never answered since the cluster's creation.
+On 12 processes, with the metadata leader and all replicas of three shards killed, 18 of 24 new turbines were written, and none before. The other six were assigned to those shards, and get 503 until they return.

@@ -16,3 +16,6 @@ The rule for removing a voter is unchanged. Weakening it would let old disks of 
 
 **A move outlived a forced recovery.** The log of an overloaded fault run showed a shard with one voter whose worker kept inspecting the lost target of its former move. That lasts up to a minute.
 A new epoch now cancels the move: `TestForcedRecoveryCancelsTheMove`.
+
+**A replica that could not be dropped from a failed disk was reported as a move without progress.** The move was complete. That failure no longer counts; the status names the disk, and the drop is still repeated,
+because it frees a full one (`TestOrphanOnAFailedDiskIsNoStalledMove`).

@@ -21,7 +21,7 @@ The rules for votes and commits are unchanged.
 A group's only member now leads for reads without an election (`TestSingleNodeRestartedOnAFullDiskServesLeaderReads`, `TestOnlyASoleMemberLeadsReadOnly`).
 Leading a new, unsynced term was rejected: the next process would use that term again, and resent proposals rely on one log per term. The first attempt still appended the entry that follows a replayed membership; the unit test showed it.
 
-After a reboot it still refuses them (`TestKnownIssueSingleNodeRebootedOnAFullDiskRefusesReads`). Its replicas must then show that their disk is not an old one, through a controller, which cannot start without a write.
+After a reboot it needs its [ballast](../disk-space.md) for that (`TestSingleNodeRebootedOnAFullDiskServesReads`). Its replicas must then show that their disk is not an old one, through a controller, which cannot start without a write.
 An independent model's test confirmed that, also for follower reads. No fix was tried: it would have to relax the placement read and the check for tokens, both of which guard against old disks.
 
 **A short relapse.** The reproduction of the repeated episodes sometimes gets 204 and then 503, and reports a failure, also with 3d44c85. The full leader's log file presumably still has room for a few writes.

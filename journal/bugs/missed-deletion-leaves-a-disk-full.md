@@ -1,4 +1,4 @@
-# A node that missed a deletion stays at its disk reserve (open)
+# A node that missed a deletion stays at its disk reserve
 
 **Found by** an independent model's test of the [disk reserve](writes-fill-disks-completely.md), on three nodes with a tmpfs each.
 
@@ -7,6 +7,6 @@ That happened in four of five runs with six shards, and in neither of two with f
 
 **Cause,** by reading: after the peers' idle merges, the tombstone exists only in a segment that is larger than the node's free space.
 
-**No fix was tried, and it has no test.** The node would have to delete its own segments before it has their replacement, which gives up a replica for availability.
+**Fix.** A download that replaces larger segments may use the space for rewrites, and a replica that cannot catch up [looks for such segments](../disk-space.md) on its leader (`TestCommandsFreeDisksThatWritesHaveFilled`).
 
 The same tester once saw `directory rebuild` wait 180 s for a paused first URL. That was not examined.

@@ -20,6 +20,8 @@ and `status` names the quarantine (`TestStatusShowsADownloadWithoutSpace`, `Test
 identified the old file of that name and size without a footer, which was deleted although a forced recovery had given it up. Numbers in quarantine are no longer reused
 (`TestQuarantineKeepsAnEarlierSegmentWithTheSizeOfALostOne`, which failed before). For a name that an earlier release has reused, only the size or the log range tells the files apart.
 
-**Cost.** Up to four small reads per quarantined file and download while space is short. A file that is larger than the free space, and that the peer has in several pieces, blocks the repair until an operator moves it (`TestKnownIssueLargeQuarantinedSegmentBlocksARepair`).
+**Cost.** Up to four small reads per quarantined file and download while space is short. A file that is larger than the free space, and that the peer has in several pieces, blocks the repair until an operator moves it.
 
 **Tests.** `TestQuarantineKeepsSegmentsThatNoPeerHas`, `TestQuarantineKeepsFinalRollupsThatNoPeerHas`, `TestQuarantineKeepsFilesThatAForcedRecoveryGaveUp`. All three failed before.
+
+**Later.** The repair now asks the peer for its following segments too, and deletes such a file once they cover it (`TestRepairOnASmallDiskReplacesASegmentThatSeveralOfAPeerCover`).

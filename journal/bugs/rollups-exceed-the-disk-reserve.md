@@ -1,4 +1,4 @@
-# Rollups consume the disk reserve (open)
+# Rollups consume the disk reserve
 
 **Found by** an independent model's test of the [disk reserve](writes-fill-disks-completely.md), on three nodes with 120 shards and a tmpfs of 192 MiB each. Another model repeated both cases. Writes stopped with about 9.5 MiB free per node.
 
@@ -14,10 +14,10 @@ A deletion of all data then exited with 0, but freed no disk in the first case a
 - An update is deferred for up to 90 minutes, and runs 2 minutes after the last write. The refusal of writes thus starts it.
 - A readings floor writes final 10-minute rollups before any segment is rewritten. With few readings per bucket, they are larger than the readings that they replace.
 
-**No fix was tried.** It was found too late for a change that is not clearly safe. These were considered:
+**Fix.** Every job now [reserves its space](../disk-space.md). These were considered before:
 
 - Pausing all rollup jobs below the reserve. A floor frees readings only after its final rollups exist, so retention would then never free such a disk.
 - Pausing only the idle update. The 90-minute delay, a floor or a deletion within a day would still start it.
 - Adding an estimate of the pending rollups to the reserve. That could cover the first case. For the second it would have to reserve the final rollups of all history, which can be several times the data.
 
-**Test.** `TestKnownIssueRollupsExceedTheDiskReserve` shows for both cases that a replica's files grow by more than the whole reserve after the last write.
+**Test.** `TestRollupsLeaveTheSpaceForADeletion` has both cases.

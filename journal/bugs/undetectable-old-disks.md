@@ -41,5 +41,6 @@ Awaiting A's next report in that case is the regression above.
 **A learner beside an even number of voters** at first awaited all of them, because it and half of the voters are a majority. That was too cautious. Only a log that promotes the learner counts its vote.
 The present leader's log does not, and a later leader's promotion follows the reports, so such a log lacks the present leader's commit. It needs a voter that has that commit, whatever the learner votes
 (`TestLearnerOfFourVotersRecoversBesideADeadOne`, `TestForgottenVoteOfALearnerOfFourVotersElectsNoOldLog`).
+Spin found no violation in 21 million states of `REPLICA_COUNT=5 MAX_TERM=2 MAX_ENTRIES=7 MIN_VOTERS=3 CANCELS=0 SLOW_ELECTIONS=1`, but that search was stopped before its end.
 
 **Reclassified, not fixed:** an unclean reboot beside a dead peer, and an abandoned copy beside a lost disk. Each has the disks and messages of a history in which resuming loses an acknowledged write.

@@ -17,10 +17,9 @@ All other commands pass. The rules for votes and commits are unchanged. The rese
 - Refusing once any replica is below its reserve. One full disk must not stop writes.
 - A follower that drops entries to keep its reserve. Uncommitted batches would then block elections and the deletion itself.
 
-**What remains.** Another program can take the reserve (`TestKnownIssueDeletionNeedsFreeDiskSpace`), and a single node that then reboots refuses reads.
+**What remained,** until [every write reserved its space](../disk-space.md). Another program can take the reserve, and a single node that then reboots refuses reads.
 A node fills completely while its shards have a majority without it, so in a cluster of more than three nodes two such nodes can still be the majority of another shard. An independent model reproduced that with five nodes and four shards. Only the second or third rejected design would prevent it. A leader of an earlier release keeps no reserve.
 
 **Cost.** Writes end earlier, by at most about 1.25 GiB plus the memtables. Just above that, they can be refused while a merge's output takes the space. One `statfs` per second, and up to 40 within 1 GiB of the reserve.
 
-**Tests.** `TestRemovalsFreeADiskThatWritesHaveFilled`, `TestMajorityAtTheDiskReserveRefusesOnlyBatches`, `TestDiskReserveIsKeptBesideAFailedVoter`, `TestDiskReserveEndsOnlyAfterPersistentExhaustion`.
-The simulation measures no free space, so it does not cover the reserve.
+**Tests.** `TestRemovalsFreeADiskThatWritesHaveFilled`, `TestMajorityAtTheDiskReserveRefusesOnlyBatches`, `TestDiskReserveIsKeptBesideAFailedVoter`.
