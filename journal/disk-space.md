@@ -28,6 +28,9 @@ The former rule that a volume with under 64 KiB free has no reserve is gone. A f
 
 Both took 13.0 million readings. The floor freed nothing in either, at 10 readings per bucket. That run also showed a ballast of twice its demand on a full disk; it now keeps no surplus there.
 
+A second run left the small node full: a paused follower gets no seal, so its memtables kept their reservation, and no rewrite fitted. It now flushes them by itself.
+The status also took a disk for failed whose last free MiB was in the ballast, which failed `TestRemovalsFreeADiskThatWritesHaveFilled` once.
+
 **Cost.** Server CPU seconds for 14 s at 2 million readings/s, alternately, on shared cores: 6.39, 5.93, 8.31 and 6.51 without, and 7.68, 5.81, 7.04 and 7.35 with it. The noise exceeds any difference.
 In a profile at 4 million readings/s, the poll had 1 of 288 samples, and the wrappers around the system calls none. The ballast had 63 MiB there. Merges stop earlier than before, at the reserve.
 

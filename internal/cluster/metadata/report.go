@@ -70,7 +70,7 @@ func describeDisk(r *observation.NodeReport, status replica.DiskStatus, freeByte
 		r.DiskFailure = freeBytesErr.Error()
 	case isSaveStalled:
 		r.DiskFailure = mapsync.ErrSaveStalled.Error()
-	case r.FreeBytes < fullDiskBytes:
+	case r.FreeBytes < fullDiskBytes && status.IsExhausted: // Otherwise the ballast holds the missing space.
 		r.DiskFailure = fmt.Sprintf("%d bytes are free", r.FreeBytes)
 	}
 	if status.MergeFailure != nil {

@@ -43,6 +43,8 @@ func (h *Host) ComputeDiskDemand() diskspace.Demand {
 // RecordSpareBytes takes a measurement of the node's volume. A node without room for batches hands its shards to nodes
 // that have some, because a leader cannot withhold entries from itself.
 func (h *Host) RecordSpareBytes(spare diskspace.SpareBytes) {
+	h.maintenance.isDiskExhausted = spare[diskspace.Backlog] < 0
+	h.maintenance.sealOnExhaustedDisk()
 	switch {
 	case spare[diskspace.Batch] >= 0:
 		h.config.DiskLevel = consensus.DiskAmple
@@ -55,6 +57,20 @@ func (h *Host) RecordSpareBytes(spare diskspace.SpareBytes) {
 	for _, g := range h.sortedGroups {
 		if g.isLeader() {
 			h.leadership.handOver(g)
+		}
+	}
+}
+
+// sealOnExhaustedDisk flushes the followers' memtables, whose segments take less than the space that is reserved for them.
+// A paused follower receives no seal, and would keep that space from the rewrites that let it catch up.
+func (m *maintenance) sealOnExhaustedDisk() {
+	if !m.isDiskExhausted || m.now < m.nextDiskSealTick {
+		return
+	}
+	m.nextDiskSealTick = m.now + dueSealTicks
+	for _, g := range m.sortedGroups {
+		if !g.isLeader() && g.store.MemtableBytes() > 0 && m.now-g.applyTick >= IdleDelayTicks {
+			g.sealMemtable()
 		}
 	}
 }

@@ -103,6 +103,16 @@ func TestExhaustedFollowerReceivesNoBatchUnlessCommitsNeedIt(t *testing.T) {
 	}
 }
 
+func TestPausedFollowerFlushesItsMemtable(t *testing.T) {
+	m := newHostMesh(t)
+	h := m.nodes[leaderNode+1]
+	m.runTicks(int(IdleDelayTicks))
+	m.recordSpareBytes(exhaustedDisk, leaderNode+1)
+	if g := h.groups.find(remoteShard); g.durableIndex != g.core.Applied() || !h.DiskStatus().IsExhausted {
+		t.Fatalf("durableIndex is %d with the status %+v, expected %d on an exhausted disk", g.durableIndex, h.DiskStatus(), g.core.Applied())
+	}
+}
+
 func TestLeaderWithALowDiskHandsOver(t *testing.T) {
 	m := newHostMesh(t)
 	for range 4 * settleTicks / (2 * HeartbeatTicks) {

@@ -8,12 +8,14 @@ import (
 // diskProblemTicks is how long a sync takes, or a replica's flushes or merges fail, before the status says so.
 const diskProblemTicks = 5 * ticksPerSecond
 
-// DiskStatus describes what a node cannot write. Both fields are nil on a working disk.
+// DiskStatus describes what a node cannot write. Both errors are nil on a working disk.
 type DiskStatus struct {
 	// WriteFailure means that the replicas accept no entries, or soon will not: the disk is full, failed or stalled.
 	WriteFailure error
 	// MergeFailure means that segments are not merged, so that deleted and expired data keeps its space.
 	MergeFailure error
+	// IsExhausted means that the free space and the ballast together are far below the disk reserve.
+	IsExhausted bool
 }
 
 // jobFailure is a run of failures of one replica's flushes, or of its merges.
@@ -35,6 +37,7 @@ func (f *jobFailure) isPersistent(now uint64) bool {
 
 // DiskStatus returns the present failures of the node's disk.
 func (h *Host) DiskStatus() (status DiskStatus) {
+	status.IsExhausted = h.maintenance.isDiskExhausted
 	for _, g := range h.sortedGroups {
 		if g.flushFailure.isPersistent(h.now) && g.sealedIndex > g.durableIndex {
 			status.WriteFailure = fmt.Errorf("flushing shard %d: %w", g.shard, g.flushFailure.err)

@@ -35,6 +35,9 @@ type maintenance struct {
 	isMemoryFull, isFlushBehind bool
 	flushCount, mergeCount      int
 	hasFlushFailed, isScrubbing bool
+	// isDiskExhausted means that the last measurement left no space for a catch-up.
+	isDiskExhausted  bool
+	nextDiskSealTick uint64
 	// The cursors make flushes, merges and scrubs visit the groups in turn.
 	flushCursor, mergeCursor, scrubCursor int
 }
