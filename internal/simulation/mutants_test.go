@@ -281,6 +281,9 @@ var mutants = []mutant{
 	{"leader waits for a discarded deletion", "simulation.TestForcedRecoveryInMidCatchUpServesLeaderReads", false, []substitution{
 		{"replication/replica/reads.go", " && !g.core.HasAppliedAllCommitted()", ""},
 	}},
+	{"election timeout ignores an overload", "simulation.TestStarvedNodesKeepTheirLeaderUntilItFails", false, []substitution{
+		{"replication/replica/peer_latency.go", "extraElectionFactor   = 8", "extraElectionFactor = 0"},
+	}},
 	{"slow leader stays", "simulation.TestSlowLeaderIsReplacedUntilItIsFastAgain", false, []substitution{
 		{"replication/replica/slow_leaders.go", "return count > len(membership.Voters)/2", "return false"},
 	}},

@@ -117,3 +117,25 @@ func TestDistantZonesMoveNoLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestStarvedNodesKeepTheirLeaderUntilItFails(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		check := s.forbidElections()
+		// As input queues up on all nodes, frames take longer and longer, until they exceed the election timeout.
+		for _, delay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
+			s.network.fixedDelay = delay
+			s.writeFor(4*time.Second, check)
+		}
+		for range 5 {
+			s.a.pausedUntil = s.now + 1200*time.Millisecond
+			s.writeFor(4*time.Second, check)
+		}
+		s.network.fixedDelay = 100 * time.Millisecond
+		s.setIsolated(s.a, true)
+		s.writeFor(6*time.Second, func() {})
+		if leader := s.findLeader(0); leader == nil || leader == s.a {
+			s.fail("no other node leads 6s after node %d was cut off", s.a.id)
+		}
+		s.setIsolated(s.a, false)
+	})
+}

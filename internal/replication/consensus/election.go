@@ -22,7 +22,7 @@ func (r *Replica) resetElectionDeadline() {
 }
 
 func (r *Replica) hasRecentLeader() bool {
-	return r.role == Leader || r.leader != 0 && r.now-r.leaderContact < r.config.ElectionTicks
+	return r.role == Leader || r.leader != 0 && r.now-r.leaderContact < r.config.ElectionTicks+r.config.ExtraElectionTicks
 }
 
 // HandleDisconnect brings the next election forward if node hosts the leader. It

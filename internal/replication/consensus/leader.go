@@ -129,7 +129,7 @@ func (r *Replica) ConfirmedReadRound() uint64 {
 }
 
 func (r *Replica) isActive(follower *progress) bool {
-	return r.now-max(follower.lastContact, follower.lastCongestion) <= r.config.ElectionTicks*3/2
+	return r.now-max(follower.lastContact, follower.lastCongestion) <= r.config.ElectionTicks*3/2+r.config.ExtraElectionTicks
 }
 
 // hasActiveMajority reports whether a majority of membership responds. If excluded

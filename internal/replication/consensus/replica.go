@@ -178,7 +178,7 @@ func (r *Replica) Tick() {
 	switch {
 	case r.role == Leader:
 		r.tickLeader()
-	case r.now >= r.electionDeadline:
+	case r.now >= r.electionDeadline && (r.leader == 0 || r.now >= r.electionDeadline+r.config.ExtraElectionTicks):
 		r.startPreVote()
 	}
 }

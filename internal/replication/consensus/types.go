@@ -98,6 +98,8 @@ type Config struct {
 	// HeartbeatTicks is the interval of heartbeats. A follower campaigns after
 	// ElectionTicks to 1.5 times ElectionTicks without one.
 	HeartbeatTicks, ElectionTicks uint64
+	// ExtraElectionTicks extends the time for which a follower keeps its leader, and a leader its followers, while all nodes are slow.
+	ExtraElectionTicks uint64
 	// WindowBytes limits the unacknowledged entries sent to one follower.
 	WindowBytes int64
 	// SegmentGapBytes is the smallest gap for which a segment is considered

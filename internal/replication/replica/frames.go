@@ -192,9 +192,12 @@ func (h *Host) HandleDisconnect(node topology.NodeID) {
 
 // suspectNode starts early elections in the shards that node leads, and confirms reads without it.
 func (h *Host) suspectNode(node topology.NodeID) {
-	for _, g := range h.sortedGroups {
-		g.suspectLeader(node)
-		h.queueAdvance(g)
+	// While all nodes are slow, they fall silent and let connections time out without having failed.
+	if h.config.ExtraElectionTicks < ElectionTicks {
+		for _, g := range h.sortedGroups {
+			g.suspectLeader(node)
+			h.queueAdvance(g)
+		}
 	}
 	h.peerReads.handleDisconnect(node)
 }

@@ -27,6 +27,9 @@ const (
 	// the slow fall keeps the last ones from being late. A latency counts up to maxAveragedTicks, so that a pause is soon forgotten.
 	riseTicks, fallTicks = float64(ticksPerSecond), float64(4 * ticksPerSecond)
 	maxAveragedTicks     = ticksPerSecond
+	// The election timeout grows by extraElectionFactor times the common latency above minLateTicks, up to maxExtraElectionTicks.
+	extraElectionFactor   = 8
+	maxExtraElectionTicks = 5 * ElectionTicks
 )
 
 // latencyMonitor measures how long each node that shares a shard with this one takes to receive a frame, sync and answer, and so
@@ -45,6 +48,8 @@ type latencyMonitor struct {
 	// accusedTick is the last tick at which a peer's verdict named this node.
 	accusedTick uint64
 	probeCount  uint64
+	// commonTicks is the mean over time of the median peer's latency.
+	commonTicks float64
 	// referenceTicks is scratch space for the latencies of all measured peers.
 	referenceTicks []float64
 }
@@ -203,14 +208,17 @@ func (m *latencyMonitor) handleDisconnect(node topology.NodeID) {
 
 // tick precedes the increment of the clock, so that an answer counts as ready from the tick in which its sync ended.
 func (m *latencyMonitor) tick() {
+	m.updateElectionTimeout()
 	m.referenceTicks = m.referenceTicks[:0]
 	for _, p := range m.peers {
 		m.updateEcho(p)
 		if p.isEchoReady && m.now >= p.echoTick+maxHoldTicks {
 			m.sendRecord(p)
 		}
-		p.updateMean(m.now, m.isMeasured(p))
-		if m.isMeasured(p) {
+		if !m.isMeasured(p) {
+			p.meanTicks = updateMean(p.meanTicks, 0)
+		} else {
+			p.meanTicks = updateMean(p.meanTicks, float64(p.estimateLatency(m.now)))
 			m.referenceTicks = append(m.referenceTicks, p.estimateReference(m.now))
 		}
 	}
@@ -228,12 +236,28 @@ func (m *latencyMonitor) tick() {
 	}
 }
 
-func (p *peerLatency) updateMean(now uint64, isMeasured bool) {
-	difference := -p.meanTicks
-	if isMeasured {
-		difference += float64(min(p.estimateLatency(now), maxAveragedTicks))
+// updateMean returns mean after one more tick with latencyTicks.
+func updateMean(mean, latencyTicks float64) float64 {
+	difference := min(latencyTicks, float64(maxAveragedTicks)) - mean
+	return mean + max(difference/riseTicks, difference/fallTicks)
+}
+
+// updateElectionTimeout extends the timeout while most peers answer late. Silence is then no sign of a failure, and elections only add load.
+// Unanswered probes do not count, so that a node that is cut off steps down as soon as ever.
+func (m *latencyMonitor) updateElectionTimeout() {
+	samples := m.referenceTicks[:0]
+	for _, p := range m.peers {
+		if m.isMeasured(p) && p.hasSample {
+			samples = append(samples, float64(p.sampleTicks))
+		}
 	}
-	p.meanTicks += max(difference/riseTicks, difference/fallTicks)
+	medianTicks := 0.0
+	if len(samples) >= 2 {
+		slices.Sort(samples)
+		medianTicks = samples[(len(samples)-1)/2]
+	}
+	m.commonTicks = updateMean(m.commonTicks, medianTicks)
+	m.config.ExtraElectionTicks = min(uint64(extraElectionFactor*max(0, m.commonTicks-minLateTicks)), maxExtraElectionTicks)
 }
 
 // estimateReference rises at once and falls gradually, so that one fast answer of an overloaded peer makes no other one late.
