@@ -20,7 +20,34 @@ Nodes that are half way to that verdict decline transfers, so an overload of the
 The same flag fixed a loop that the full-disk test found. With all three disks full, each node handed its shards to the next; a new term needs WAL space, so shards ended without a leader and reads stopped.
 The first fix (decline for 10 s after a failure) failed one run in four, because a nearly full disk can work for longer than that. A leader with a failed disk now hands over only if a majority of the other voters is healthy.
 
-Left: a slow node still costs about 3 s of high latency at each attempt to lead.
+A slow node still cost about 3 s of high latency at each attempt to lead. [Its peers now judge it](#judged-by-peers).
 
 **Rule 1 is weaker than it reads,** as the later capped runs showed (docs/performance.md). With the network capped at about the live rate, the node took leadership in all three runs while it still lacked tens of thousands of entries, and the p99 reached 5 to 7.5 s.
 The probable cause: each leader node judges only the shards that it leads, and TCP can favor one leader's connection. [taking-leadership-back.md](taking-leadership-back.md) has the fix.
+
+## Judged by peers
+
+Rule 2 missed a node that is stopped for 90 of each 100 ms, as under a container's quota. Its clock drops ticks, and its backlog waits in sockets, where it cannot time it. Rule 2 also had to let a node lead to learn that it was still slow.
+
+| Option | Verdict |
+|---|---|
+| Forwarding nodes time their proposals | Not built. It says nothing about a follower, so the node would still have to try |
+| Leaders time their followers' acknowledgments | Not built. With one replica per node, a leader is nobody's follower |
+| The slow node is told, and transfers its shards | Not built. The notice and each step of a transfer wait behind its backlog |
+| **Every node times its peers' syncs with a probe; followers that agree ignore their leader** | Chosen. It replaces rule 2, the rule for 8 slow syncs in large clusters, and the exemption for large entries. Rule 1 stays |
+
+The rule for 8 slow syncs could also fire on all nodes of an overloaded cluster, and its gain was never measured. Its case, a machine with occasional syncs of 50 ms, now moves nothing.
+
+Three nodes of one core, `fleet` at 4.1 M/s sent to the two healthy ones, and a fault of 30 s:
+
+MEASUREMENTS
+
+**Wrong guesses.**
+
+- That 125 ms plus four times the reference was low enough. Under light load the throttled node answers in 3 to 6 ticks, and kept its shards for 90 s. The floor is now 3 ticks.
+- That a ratio alone keeps an overload from moving leaders. On twelve starved nodes, one node measured between 1 and 45 ticks for its peers in the same second, and the last nodes to recover were found slow: 30 new leaders.
+  So the reference falls with a time constant of 4 s, and no peer is late while it exceeds 150 ms.
+- That each follower would count each deposition. An election can end before a verdict has reached both, and their backoffs then diverged. A backoff now starts with the node's own verdict.
+
+**Left.** A slow leader of a shard without writes stays, since its followers do not know that their disks work. So does one whose frames each take over 200 ms to arrive.
+A node's own requests are as slow as the node. Nothing was measured on separate machines.
