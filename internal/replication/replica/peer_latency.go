@@ -15,7 +15,7 @@ const (
 	lateFactor   = 3
 	// Above maxReferenceTicks no peer is late: the others are too slow to gain from its shards, and their latencies vary tenfold.
 	maxReferenceTicks = 6
-	// A peer is slow once it has been late for slowScoreLimit more ticks than it has not.
+	// A peer is slow once it has been late for slowScoreLimit more ticks than it has not. Ticks at twice that latency count twice.
 	slowScoreLimit = 30
 	// maxHoldTicks is how long the answer to a probe waits for a heartbeat or a response whose frame it can share.
 	maxHoldTicks = HeartbeatTicks + 1
@@ -225,8 +225,8 @@ func (m *latencyMonitor) tick() {
 	slices.Sort(m.referenceTicks)
 	m.slowNodes = m.slowNodes[:0]
 	for _, p := range m.peers {
-		if m.isLate(p) {
-			p.slowScore = min(p.slowScore+1, 2*slowScoreLimit)
+		if lateness := m.measureLateness(p); lateness > 0 {
+			p.slowScore = min(p.slowScore+lateness, 2*slowScoreLimit)
 		} else if p.slowScore > 0 {
 			p.slowScore--
 		}
@@ -265,13 +265,17 @@ func (p *peerLatency) estimateReference(now uint64) float64 {
 	return max(p.meanTicks, float64(p.estimateLatency(now))-1) // Even the fastest answer may span a tick.
 }
 
-func (m *latencyMonitor) isLate(p *peerLatency) bool {
+// measureLateness returns 0 unless p is late, and 2 if its latency is twice what that takes.
+func (m *latencyMonitor) measureLateness(p *peerLatency) uint64 {
 	if !m.isMeasured(p) || len(m.referenceTicks) < 2 {
-		return false
+		return 0
 	}
 	// A late peer is above the median, so the lower median of the others has this index.
 	medianTicks := m.referenceTicks[(len(m.referenceTicks)-2)/2]
-	return medianTicks <= maxReferenceTicks && p.estimateLatency(m.now) >= m.findLatencyFloor()+uint64(lateFactor*medianTicks)
+	if medianTicks > maxReferenceTicks {
+		return 0
+	}
+	return min(p.estimateLatency(m.now)/(m.findLatencyFloor()+uint64(lateFactor*medianTicks)), 2)
 }
 
 // findLatencyFloor returns the least latency that can be late. An idle node advances its clock by a whole heartbeat interval at once.
