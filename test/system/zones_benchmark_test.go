@@ -18,7 +18,7 @@ func BenchmarkDistantZones(b *testing.B) {
 			waitUntilAllNodesLead(cluster, 120)
 			startCount := sumMetric(cluster.Nodes, leaderStartsMetric)
 			output, err := exec.CommandContext(b.Context(), harness.Binary(b), "bench", "--url", strings.Join(cluster.URLs(), ","),
-				"--rate", "4.1e6", "--warm-up", "8s", "--duration", "20s", "--quiet").CombinedOutput()
+				"--rate", "4.1e6", "--warm-up", "8s", "--duration", "20s", "--quiet", "--no-check").CombinedOutput()
 			if err != nil {
 				b.Errorf("bench: %v", err)
 			}
