@@ -40,7 +40,19 @@ The rule for 8 slow syncs could also fire on all nodes of an overloaded cluster,
 
 Three nodes of one core, `fleet` at 4.1 M/s sent to the two healthy ones, and a fault of 30 s:
 
-MEASUREMENTS
+| Fault | Version | Seconds with a p99 over 250 ms | Worst acknowledgment, ms | 503s |
+|---|---|---|---|---|
+| A tenth of the CPU | Before | 30 | 3,004 | 358 |
+| | Floor of 5 ticks | 2 | 688 | 0 |
+| | Floor of 3 ticks | 0 | 284 | 0 |
+| Disk of 10 MiB/s | Before, on a busier machine | 9 | 5,300 | 3,165 |
+| | Floor of 5 ticks | 3 | 907 | 0 |
+| | Floor of 3 ticks | 3 | 828 | 0 |
+| | And twice the latency counts twice | 2 | 600 | 0 |
+
+One run per row. The p99 during the rest of the fault was about 50 ms, and each run had one deposition. The later rows include other changes that made the nodes faster.
+
+`BenchmarkDistantZones` has the same load on three nodes behind delaying proxies, all on four cores. With a round trip of 30 ms the p99 was 111 ms, and with 60 ms it was 162 ms. Neither run had an election.
 
 **Wrong guesses.**
 
