@@ -29,6 +29,7 @@ The former rule that a volume with under 64 KiB free has no reserve is gone. A f
 Both took 13.0 million readings. The floor freed nothing in either, at 10 readings per bucket. That run also showed a ballast of twice its demand on a full disk; it now keeps no surplus there.
 
 A second run left the small node full: a paused follower gets no seal, so its memtables kept their reservation, and no rewrite fitted. It now flushes them by itself.
+That was not enough: one batch of that run exceeds the margin of so small a disk, and over half of the disk was the write-ahead log. An exhausted node now also deletes that log's spare files.
 The status also took a disk for failed whose last free MiB was in the ballast, which failed `TestRemovalsFreeADiskThatWritesHaveFilled` once.
 
 **Cost.** Server CPU seconds for 14 s at 2 million readings/s, alternately, on shared cores: 6.39, 5.93, 8.31 and 6.51 without, and 7.68, 5.81, 7.04 and 7.35 with it. The noise exceeds any difference.
@@ -37,5 +38,5 @@ In a profile at 4 million readings/s, the poll had 1 of 288 samples, and the wra
 **Simulation.** 400 seeds of `TestCommandsFreeDisksThatWritesHaveFilled` pass, and three mutants fail it. The mutant without the smaller segments at first survived 400 seeds: the leader merged
 the emptied segments into one, whose download frees space by itself. Half of the seeds now never merge.
 
-**What remains.** Whether a deletion of part of a segment fits depends on its remainder. The spare files of the write-ahead log are not given up. Temporary files of queries, a restore, and the copies that a forced recovery
+**What remains.** Whether a deletion of part of a segment fits depends on its remainder. Temporary files of queries, a restore, and the copies that a forced recovery
 quarantines reserve nothing.

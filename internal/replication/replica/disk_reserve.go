@@ -45,6 +45,7 @@ func (h *Host) ComputeDiskDemand() diskspace.Demand {
 func (h *Host) RecordSpareBytes(spare diskspace.SpareBytes) {
 	h.maintenance.isDiskExhausted = spare[diskspace.Backlog] < 0
 	h.maintenance.sealOnExhaustedDisk()
+	h.persistence.trimLog(h.maintenance.isDiskExhausted)
 	switch {
 	case spare[diskspace.Batch] >= 0:
 		h.config.DiskLevel = consensus.DiskAmple
@@ -72,6 +73,20 @@ func (m *maintenance) sealOnExhaustedDisk() {
 		if !g.isLeader() && g.store.MemtableBytes() > 0 && m.now-g.applyTick >= IdleDelayTicks {
 			g.sealMemtable()
 		}
+	}
+}
+
+// trimLog deletes the released files of the write-ahead log while the disk is exhausted. Only an append does that, and a
+// paused follower has none, so it writes one group's state again after each release.
+func (p *persistence) trimLog(isExhausted bool) {
+	p.log.SetSpaceScarce(isExhausted)
+	if !isExhausted {
+		p.trimmedFile = 0
+	} else if p.trimmedFile < p.releasedFile && len(p.sortedGroups) > 0 {
+		p.trimmedFile = p.releasedFile
+		g := p.sortedGroups[0]
+		g.core.RewriteAfter(g.core.LastIndex())
+		p.queueAdvance(g)
 	}
 }
 

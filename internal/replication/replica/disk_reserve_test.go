@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -110,6 +111,20 @@ func TestPausedFollowerFlushesItsMemtable(t *testing.T) {
 	m.recordSpareBytes(exhaustedDisk, leaderNode+1)
 	if g := h.groups.find(remoteShard); g.durableIndex != g.core.Applied() || !h.DiskStatus().IsExhausted {
 		t.Fatalf("durableIndex is %d with the status %+v, expected %d on an exhausted disk", g.durableIndex, h.DiskStatus(), g.core.Applied())
+	}
+}
+
+func TestExhaustedDiskKeepsNoSpareLogFiles(t *testing.T) {
+	m := newHostMesh(t)
+	m.writeRandomRows(80, 20, time.Second)
+	m.runTicks(int(idleSealTicks + ticksPerSecond))
+	disk := m.nodes[leaderNode+1].options.FS.(*memfs.FS)
+	initialCount := len(disk.ListFiles("/data/wal"))
+	for range 40 {
+		m.recordSpareBytes(exhaustedDisk, leaderNode+1)
+	}
+	if files := disk.ListFiles("/data/wal"); initialCount <= 3 || len(files) > 3 {
+		t.Fatalf("the log has the files %v and had %d, expected a reduction to the marker and two files", files, initialCount)
 	}
 }
 

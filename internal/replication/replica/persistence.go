@@ -100,6 +100,8 @@ type persistence struct {
 	retryTick uint64
 	// file holds the last frame; the files before releasedFile are recycled.
 	file, releasedFile uint64
+	// trimmedFile is the releasedFile that trimLog has last seen on an exhausted disk.
+	trimmedFile uint64
 	// startCount and syncCount number the frames that were started and completed.
 	startCount, syncCount uint64
 	// dropsFile holds the latest copy of the drop records, which hasDrops says are in the frame in flight.

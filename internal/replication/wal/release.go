@@ -26,6 +26,9 @@ func (log *Log) Release(beforeFile uint64) {
 	}
 }
 
+// SetSpaceScarce decides whether the following Appends delete all released files, instead of keeping them for reuse.
+func (log *Log) SetSpaceScarce(isScarce bool) { log.isSpaceScarce.Store(isScarce) }
+
 // applyRelease advances the marker durably, and only then gives up the files
 // below it: a file that is missing at or above the marker is damage.
 func (log *Log) applyRelease() error {
@@ -58,6 +61,12 @@ func (log *Log) applyRelease() error {
 			log.discardFile(formatName(log.liveFiles[0], logSuffix))
 		}
 		log.liveFiles = log.liveFiles[1:]
+	}
+	if log.isSpaceScarce.Load() {
+		for _, number := range log.spareFiles {
+			log.discardFile(formatName(number, logSuffix))
+		}
+		log.spareFiles = nil
 	}
 	return nil
 }

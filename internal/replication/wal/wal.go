@@ -48,7 +48,7 @@ type Options struct {
 type Position struct{ File, Sequence uint64 }
 
 // Log is an open write-ahead log. Append and Close have a single caller at a
-// time; Release and WrittenBytes may be called from any goroutine.
+// time; Release, SetSpaceScarce and WrittenBytes may be called from any goroutine.
 type Log struct {
 	fs        vfs.FS
 	directory string
@@ -56,6 +56,7 @@ type Log struct {
 
 	releasedBefore atomic.Uint64
 	writtenBytes   atomic.Int64
+	isSpaceScarce  atomic.Bool
 
 	last       Position // The last durable frame. Its file is never released.
 	nextNumber uint64   // Greater than every number in the directory.
