@@ -21,7 +21,7 @@ The former rule that a volume with under 64 KiB free has no reserve is gone. A f
 
 **Result.** Three processes with 120 shards on tmpfs of 160, 192 and 192 MiB, one run each: writes until refusal, a readings floor, and a deletion of everything.
 
-| Free KiB | Before (744f465) | After |
+| Free KiB | Before (744f465) | First version |
 |---|---|---|
 | 30 s after the floor | 0, 21,352, 21,368 | 8, 17,420, 17,396, besides the ballast |
 | 32 s after the deletion | 0, 98,032, 98,052; `degraded` | 65,028, 92,988, 92,972; `healthy` |
@@ -31,6 +31,10 @@ Both took 13.0 million readings. The floor freed nothing in either, at 10 readin
 A second run left the small node full: a paused follower gets no seal, so its memtables kept their reservation, and no rewrite fitted. It now flushes them by itself.
 That was not enough: one batch of that run exceeds the margin of so small a disk, and over half of the disk was the write-ahead log. An exhausted node now also deletes that log's spare files.
 The status also took a disk for failed whose last free MiB was in the ballast, which failed `TestRemovalsFreeADiskThatWritesHaveFilled` once.
+
+With that alone, the small node filled completely in two of two runs. By reading: it resumed as soon as it had any room, and received the leaders' backlog faster than its next heartbeat could stop it.
+It now resumes only with its whole reserve, and the margin of a node with peers is at least four windows, 96 MiB, or half of its data. Both of two runs then ended `healthy`, with at least 30 MiB free at every sample.
+Those tiny disks now take 10.3 instead of 13.0 million readings; from 3 GiB of data the margin is unchanged. The simulation had missed all this, because its writes are slow.
 
 **Cost.** Server CPU seconds for 14 s at 2 million readings/s, alternately, on shared cores: 6.39, 5.93, 8.31 and 6.51 without, and 7.68, 5.81, 7.04 and 7.35 with it. The noise exceeds any difference.
 In a profile at 4 million readings/s, the poll had 1 of 288 samples, and the wrappers around the system calls none. The ballast had 63 MiB there. Merges stop earlier than before, at the reserve.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
@@ -36,21 +37,32 @@ func (h *Host) ComputeDiskDemand() diskspace.Demand {
 		ControlBytes: controlBytes + controlBytes/replicaControlDivisor*int64(len(h.sortedGroups)),
 		FlushBytes:   h.maintenance.usedBytes,
 		RewriteBytes: min(largestBytes, storedBytes/rewriteReserveDivisor),
-		MarginBytes:  min(storedBytes/reserveMarginDivisor, maxReserveMarginBytes),
+		// A follower that resumes receives its leaders' windows at once, which need space in the log and for a flush.
+		MarginBytes: max(min(storedBytes/reserveMarginDivisor, maxReserveMarginBytes), h.computeBurstBytes(storedBytes)),
 	}
+}
+
+// computeBurstBytes returns the least margin of a node with peers. It matters on disks of up to a few GiB.
+func (h *Host) computeBurstBytes(storedBytes int64) int64 {
+	if !slices.ContainsFunc(h.sortedGroups, func(g *group) bool { return len(g.core.Membership().Voters) > 1 }) {
+		return 0
+	}
+	return min(4*peerWindowBytes, (storedBytes+h.maintenance.usedBytes)/2)
 }
 
 // RecordSpareBytes takes a measurement of the node's volume. A node without room for batches hands its shards to nodes
 // that have some, because a leader cannot withhold entries from itself.
 func (h *Host) RecordSpareBytes(spare diskspace.SpareBytes) {
+	// An exhausted follower resumes only with its whole margin. Until then it catches up by segments, which reserve their space.
 	h.maintenance.isDiskExhausted = spare[diskspace.Backlog] < 0
+	wasExhausted := h.config.DiskLevel == consensus.DiskExhausted
 	h.maintenance.sealOnExhaustedDisk()
 	h.persistence.trimLog(h.maintenance.isDiskExhausted)
 	switch {
 	case spare[diskspace.Batch] >= 0:
 		h.config.DiskLevel = consensus.DiskAmple
 		return
-	case spare[diskspace.Backlog] < 0 && h.options.Format.Allows(topology.Format6):
+	case (spare[diskspace.Backlog] < 0 || wasExhausted) && h.options.Format.Allows(topology.Format6):
 		h.config.DiskLevel = consensus.DiskExhausted
 	default:
 		h.config.DiskLevel = consensus.DiskLow
