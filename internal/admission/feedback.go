@@ -9,7 +9,7 @@ import (
 // is the bottleneck, a queue forms in front of it, and live writes take longer than their baseline. So one rule covers
 // them all: what a lower priority may use halves with each step of that delay. journal/one-queue.md has the measurements.
 const (
-	queryDelayStep    = 8 * time.Millisecond
+	queryDelayStep    = 6 * time.Millisecond
 	scanDelayStep     = 50 * time.Millisecond
 	backfillDelayStep = 6 * time.Millisecond
 

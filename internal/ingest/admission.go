@@ -26,8 +26,8 @@ const (
 	// parts of the window and for preparedLease at most. So a few large requests do not keep out the others.
 	preparedShareDivisor = 4
 	preparedLease        = 500 * time.Millisecond
-	// minAbandonedDelay is the queueing delay from which a request is worth the system call that tells whether its client still waits.
-	minAbandonedDelay = 100 * time.Millisecond
+	// longQueueDelay is a wait for the write window that shows a stall or an overload.
+	longQueueDelay = 100 * time.Millisecond
 )
 
 // flowControl connects writes to the node's admission queue and memory budget. A request waits once, for the write window,

@@ -66,7 +66,8 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	if err := r.enterWindow(len(body)); err != nil {
 		return nil, err
 	}
-	if request.IsAbandoned != nil && time.Since(r.receiveTime) >= minAbandonedDelay && request.IsAbandoned() {
+	r.hasQueued = time.Since(r.receiveTime) >= longQueueDelay
+	if r.hasQueued && request.IsAbandoned != nil && request.IsAbandoned() {
 		return nil, errAbandoned
 	}
 	r.flow.recordStartedWrite()

@@ -26,6 +26,8 @@ type reservation struct {
 	minLimitBytes int64
 	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
 	lowPriorityBytes int64
+	// hasQueued means that it has waited for longQueueDelay before it was parsed.
+	hasQueued bool
 	// hasFinishedInTime means that its parts were submitted, and had their outcomes before the deadline.
 	hasFinishedInTime bool
 }

@@ -60,12 +60,18 @@ func (r *requestState) lookUpUncachedSources() error {
 			return err
 		}
 	}
-	deadline := r.findLookupDeadline()
+	// A lookup is optional, so it leaves the request its minCommitTime. While writes queue it is not:
+	// each would be too late for one, and its names would make the queue longer.
+	deadline := r.deadline.Add(-minCommitTime)
+	isRequired := r.hasQueued || r.flow.window.IsShedding(admission.LiveWrite)
+	if isRequired {
+		deadline = r.findStepDeadline()
+	}
 	if time.Until(deadline) < minLookupTime {
 		return r.acquireSlot()
 	}
 	r.writer.config.Engine.Write(requests, deadline, r.isBackfill())
-	isOverloaded := !time.Now().Before(deadline) && r.flow.window.IsShedding(admission.LiveWrite)
+	isOverloaded := !time.Now().Before(deadline) && (isRequired || r.flow.window.IsShedding(admission.LiveWrite))
 	slotErr := r.acquireSlot()
 	r.beginLearning()
 	for index := range lookups {
@@ -84,15 +90,6 @@ func (r *requestState) lookUpUncachedSources() error {
 		return ErrQueueFull
 	}
 	return slotErr
-}
-
-// findLookupDeadline leaves the request its minCommitTime, because a lookup is optional. While
-// writes queue it is not: each request would be too late for one, and its names would make the queue longer.
-func (r *requestState) findLookupDeadline() time.Time {
-	if window := r.flow.window; window.IsShedding(admission.LiveWrite) || window.EstimateDelay(admission.LiveWrite) > minLookupTime {
-		return r.findStepDeadline()
-	}
-	return r.deadline.Add(-minCommitTime)
 }
 
 func (r *requestState) hasUncachedSource(state *destinationState) bool {
