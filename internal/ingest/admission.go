@@ -169,6 +169,9 @@ func (r *requestState) admitParts() error {
 	if err := r.waitForShards(); err != nil {
 		return err
 	}
+	if err := r.checkClient(); err != nil {
+		return err
+	}
 	if r.isBackfill() {
 		r.shardSlot.Release()
 		// A request of less than one slice was parsed before its priority was known, so it waits for the pace of backfill here.

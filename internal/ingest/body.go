@@ -35,6 +35,14 @@ var errBodySize = newError(TooLarge, "the request body exceeds the limit of %d b
 // A client that has stopped waiting sends its batch again, so work on this attempt would only be repeated.
 var errAbandoned = newError(Rejected, "the client closed its connection while the request queued; nothing was stored, send the batch again")
 
+// checkClient returns errAbandoned if the request has queued, and its client has disconnected.
+func (r *reservation) checkClient() error {
+	if r.hasQueued && r.isAbandoned != nil && r.isAbandoned() {
+		return errAbandoned
+	}
+	return nil
+}
+
 // receiveBody returns the decompressed body, with paddingBytes of spare capacity.
 // It sets the deadline, and on success the request holds a slot.
 func (r *reservation) receiveBody(request *Request) ([]byte, error) {
@@ -67,8 +75,9 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 		return nil, err
 	}
 	r.hasQueued = time.Since(r.receiveTime) >= longQueueDelay
-	if r.hasQueued && request.IsAbandoned != nil && request.IsAbandoned() {
-		return nil, errAbandoned
+	r.isAbandoned = request.IsAbandoned
+	if err := r.checkClient(); err != nil {
+		return nil, err
 	}
 	r.flow.recordStartedWrite()
 	if err := r.acquireSlot(); err != nil {

@@ -44,7 +44,7 @@ func newMetrics(writer *Writer) *metrics {
 			Name: "sensorlog_ingest_backfill_readings_total", Help: "Acknowledged readings of requests that were classed as backfill.",
 		}),
 		abandoned: factory.NewCounter(prometheus.CounterOpts{
-			Name: "sensorlog_ingest_abandoned_requests_total", Help: "Write requests that were not parsed, because their client had disconnected while they queued.",
+			Name: "sensorlog_ingest_abandoned_requests_total", Help: "Write requests that were dropped, because their client had disconnected while they queued.",
 		}),
 		duration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "sensorlog_ingest_request_duration_seconds", Help: "Time from the headers of a write request to its answer.",

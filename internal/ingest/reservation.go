@@ -27,7 +27,8 @@ type reservation struct {
 	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
 	lowPriorityBytes int64
 	// hasQueued means that it has waited for longQueueDelay before it was parsed.
-	hasQueued bool
+	hasQueued   bool
+	isAbandoned func() bool // Request.IsAbandoned.
 	// hasFinishedInTime means that its parts were submitted, and had their outcomes before the deadline.
 	hasFinishedInTime bool
 }
@@ -141,6 +142,7 @@ func (r *reservation) releaseAll() {
 	}
 	r.hasFinishedInTime = false
 	r.ticket = admission.Ticket{}
+	r.isAbandoned = nil
 	for len(r.buffers) > 0 {
 		r.freeBuffer(r.buffers[0])
 	}

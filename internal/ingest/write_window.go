@@ -104,7 +104,12 @@ func (w *writeWindow) endWrite(write submission, now time.Time, committedBytes i
 		if latency > congestedLatency {
 			w.slowShare += 1.0 / 16
 		}
-		if otherBytes <= 2*w.minBytes { // The average falls faster than it rises, to forget a cold start.
+		// A node with a share of a core is overloaded by less than minBytes, so during an overload a write must be nearly alone.
+		maxOtherBytes := 2 * w.minBytes
+		if isOverloaded {
+			maxOtherBytes = w.minBytes / 8
+		}
+		if otherBytes <= maxOtherBytes { // The average falls faster than it rises, to forget a cold start.
 			w.unloadedLatency += min((latency-w.unloadedLatency)/2, (latency-w.unloadedLatency)/8)
 		}
 	}
