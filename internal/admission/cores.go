@@ -2,6 +2,7 @@ package admission
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"time"
 )
 
@@ -12,6 +13,9 @@ const (
 	leaseDuration = 3 * SliceDuration
 	// sendLeaseDuration replaces it for a slice that may send. Its work is one page, so a longer one is waiting for the network.
 	sendLeaseDuration = SliceDuration
+	// starvedLeaseDuration replaces both while goroutines wait for a processor. A long slice has then been preempted
+	// rather than blocked, and each further one would delay the frames of writes.
+	starvedLeaseDuration = 100 * time.Millisecond
 	// maxGuaranteeSkew bounds both the unused guaranteed share that a priority saves up, and its debt.
 	maxGuaranteeSkew = 30 * time.Millisecond
 )
@@ -47,9 +51,29 @@ func (q *Queue) hasFreeCore() bool {
 	return readCount < lanes[Dashboard].limit && readCount+len(lanes[LiveWrite].holders) < q.coreCount
 }
 
+// NewGoroutineCounter returns a function for Queue.CountBusyGoroutines.
+func NewGoroutineCounter() func() int {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	return func() int {
+		metrics.Read(samples)
+		return int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+	}
+}
+
+// isStarved reports whether more goroutines are ready to compute than the cores, the overdue slices and the caller account for.
+func (q *Queue) isStarved(now time.Duration) bool {
+	if now >= q.nextStarvationCheck {
+		q.nextStarvationCheck = now + SliceDuration/2
+		q.wasStarved = q.CountBusyGoroutines() > q.coreCount+q.computeOverdueLimit()+1
+	}
+	return q.wasStarved
+}
+
+func (q *Queue) computeOverdueLimit() int { return max(2, q.coreCount/2) }
+
 // markOverdue reports whether a long slice loses its core. Its goroutine may be computing, so only a few at a time do.
 func (q *Queue) markOverdue(held *Slot, now time.Duration) bool {
-	if now-held.since < leaseDuration || q.overdueCount >= max(2, q.coreCount/2) {
+	if now-held.since < leaseDuration || q.overdueCount >= q.computeOverdueLimit() {
 		return false
 	}
 	held.state = stateOverdue

@@ -16,6 +16,7 @@ const (
 	// An adaptive limit moves by adaptiveLimitStep after each holder, and returns to idleSlotsPerCore while it holds none back.
 	// It stays at minSlotsPerCore or more. Pauses between the grants leave minPacedSlotsPerCore on average.
 	adaptiveLimitStep = 0.25
+	leaseExpiryFactor = 15.0 / 16
 	idleSlotsPerCore  = 16
 	// While slices wait for the cores, more than busySlotsPerCore would only wait too, whatever the baseline says.
 	busySlotsPerCore     = 8
@@ -33,8 +34,8 @@ const (
 	// The recent latency doubles or halves within recentChangeTime at most. So it settles near the
 	// median, and the requests that one election ends together move it by one step.
 	recentChangeTime = 150 * time.Millisecond
-	// For startupTime after its first write, a node has not seen enough of them to trust their baseline.
-	startupTime = 5 * time.Second
+	// The baseline of writes starts at nominalSyncTime and two round trips at most, in case the node starts into an overload.
+	nominalSyncTime = 15 * time.Millisecond
 	// The baseline is the least recent latency. It doubles within baselineRiseTime, in case the network or a disk has become slower.
 	baselineRiseTime = 30 * time.Second
 	// Without a sample for latencyLifetime, the node has no such requests.
@@ -48,8 +49,8 @@ const (
 // latencyMeter compares the recent latency of one kind of request with its latency without load.
 // The latencies include promptLatency, so that their relative changes are not too slow near zero.
 type latencyMeter struct {
-	recent, baseline, least, last time.Duration
-	firstSample, lastSample       time.Duration
+	recent, baseline, last time.Duration
+	lastSample             time.Duration
 	// threshold is the greatest latency that is no delay.
 	threshold time.Duration
 }
@@ -61,10 +62,9 @@ func scaleDuration(duration, elapsed, doublingTime time.Duration) time.Duration 
 func (m *latencyMeter) recordLatency(latency, now time.Duration) {
 	latency += promptLatency
 	if m.recent == 0 {
-		*m = latencyMeter{recent: latency, baseline: latency, least: latency, firstSample: now}
+		*m = latencyMeter{recent: latency, baseline: latency}
 	}
 	m.last = latency
-	m.least = min(m.least, latency)
 	elapsed := min(now-m.lastSample, recentChangeTime)
 	m.lastSample = now
 	m.recent = min(max(latency, scaleDuration(m.recent, -elapsed, recentChangeTime)), scaleDuration(m.recent, elapsed, recentChangeTime), m.recent+elapsed/2)
@@ -85,17 +85,17 @@ func (m *latencyMeter) computeDelay(now time.Duration) time.Duration {
 }
 
 // RecordLiveWrite notes the latency of a write that is not backfill and has not timed out. It may include a wait of up to batchDelay.
-//
-// A node that starts into an overload has no period without load, but its fastest writes meet almost no queue.
-// So they lower the baseline, and the others may take twice as long. At first the fastest query bounds it too.
+// The fastest writes meet almost no queue even under load. So they lower the baseline, and the others may take twice as long.
 func (q *Queue) RecordLiveWrite(latency, batchDelay time.Duration) {
+	initialBaseline := q.computeInitialBaseline()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now, meter := q.readClock(), &q.writeLatency
+	isFirst := meter.recent == 0
 	meter.recordLatency(latency, now)
 	meter.baseline = min(meter.baseline, max(latency+promptLatency, meter.baseline*2/3))
-	if now-meter.firstSample < startupTime && q.queries != nil && q.queries.latency.least > 0 {
-		meter.baseline = min(meter.baseline, 2*q.queries.latency.least-promptLatency)
+	if isFirst {
+		meter.baseline = min(meter.baseline, initialBaseline)
 	}
 	meter.threshold = min(2*meter.baseline-promptLatency+latencyTolerance, maxUndelayedLatency) + batchDelay/2
 	q.dispatch(now)
@@ -111,21 +111,30 @@ func (l *lane) reduceLimit(delay, step, now time.Duration) float64 {
 	if isExcessive && time.Duration(l.resource.queue.origin.Add(now).UnixNano())%probeInterval >= probeInterval-probeDuration {
 		return 0
 	}
-	if delay == 0 {
-		return float64(l.limit)
+	limit := l.limit
+	if l.resource != l.resource.queue.Cores {
+		limit = idleSlotsPerCore * l.resource.queue.coreCount
 	}
-	return float64(min(l.limit, idleSlotsPerCore*l.resource.queue.coreCount)) * math.Exp2(-float64(delay)/float64(step+min(writes.baseline, maxUndelayedLatency/2)/8))
+	if delay == 0 {
+		return float64(max(limit, l.limit))
+	}
+	return float64(limit) * math.Exp2(-float64(delay)/float64(step+min(writes.baseline, maxUndelayedLatency/2)/8))
 }
 
-// adaptLimit follows the end of a slot or of its lease. It moves the limit toward the one at which
+// recordHolder follows the end of a slot or of its lease. It moves an adaptive limit toward the one at which
 // half of the holders are delayed themselves, which also works on a node without writes.
-func (l *lane) adaptLimit(latency, now time.Duration) {
+func (l *lane) recordHolder(latency, now time.Duration) {
 	r := l.resource
+	if !r.options.IsAdaptive && !r.options.IsPaced {
+		return
+	}
 	coreCount := float64(r.queue.coreCount)
 	r.latency.recordLatency(latency, now)
 	switch {
+	case latency >= l.lease: // The holder goes on beside the next one, so the limit must fall before many have done that.
+		l.adaptedLimit *= leaseExpiryFactor
 	case len(r.queue.Cores.lanes[Dashboard].waiters) > r.queue.coreCount && l.adaptedLimit > busySlotsPerCore*coreCount,
-		latency >= l.lease || latency+promptLatency > r.latency.threshold:
+		latency+promptLatency > r.latency.threshold:
 		l.adaptedLimit -= adaptiveLimitStep
 	case len(l.waiters) > 0 && len(l.holders) >= int(l.adaptedLimit) || l.adaptedLimit < idleSlotsPerCore*coreCount:
 		l.adaptedLimit += adaptiveLimitStep
@@ -137,12 +146,13 @@ func (l *lane) adaptLimit(latency, now time.Duration) {
 // that may be less than one, which a node needs if it has a fraction of a core or of a network link.
 func (l *lane) computePause(now time.Duration) time.Duration {
 	q := l.resource.queue
-	slotCount := max(l.reduceLimit(q.writeLatency.computeDelay(now), queryDelayStep, now), minPacedSlotsPerCore*float64(q.coreCount))
+	// A write waits for this node's cores only behind other writes, so pauses would not shorten that part of its delay.
+	delay := max(0, q.writeLatency.computeDelay(now)-q.Cores.lanes[LiveWrite].meanWait)
+	slotCount := max(l.reduceLimit(delay, queryDelayStep, now), minPacedSlotsPerCore*float64(q.coreCount))
 	if slotCount >= float64(minSlotsPerCore*q.coreCount) {
 		return 0
 	}
-	// The wait for this node's cores does not count, because there the priorities already protect the writes.
-	latency := min(l.resource.latency.recent, l.resource.latency.last) - promptLatency - q.Cores.lanes[Dashboard].meanWait
+	latency := min(l.resource.latency.recent, l.resource.latency.last) - promptLatency
 	return min(time.Duration(float64(max(0, latency-promptLatency))/slotCount), maxPause, 2*l.lastPause+minPauseGrowth)
 }
 

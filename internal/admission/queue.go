@@ -14,9 +14,14 @@ const pollInterval = 10 * time.Millisecond
 type Queue struct {
 	// Cores has a slot for each slice of computing.
 	Cores *Resource
+	// MeasureRoundTrip returns the distance of the other nodes. Its default returns zero. Set it before the first write.
+	MeasureRoundTrip func() time.Duration
+	// CountBusyGoroutines returns those that compute or wait for a processor. Its default returns zero. Set it before the first request.
+	CountBusyGoroutines func() int
 
-	origin    time.Time // All other times are durations since origin.
-	coreCount int
+	origin                 time.Time // All other times are durations since origin.
+	coreCount              int
+	computeInitialBaseline func() time.Duration
 
 	mutex     sync.Mutex
 	resources []*Resource
@@ -24,16 +29,22 @@ type Queue struct {
 	waitingLanes []*lane
 	// overdueCount is the number of goroutines that still compute after their lease.
 	overdueCount int
-	writeLatency latencyMeter
-	queries      *Resource // The one that is paced, or nil.
-	timer        *time.Timer
-	timerDue     time.Duration // Zero while timer is stopped.
+	// wasStarved is the result of isStarved until nextStarvationCheck.
+	wasStarved          bool
+	nextStarvationCheck time.Duration
+	writeLatency        latencyMeter
+	queries             *Resource // The one that is adaptive and paced, or nil.
+	timer               *time.Timer
+	timerDue            time.Duration // Zero while timer is stopped.
 }
 
 // NewQueue returns a queue for coreCount cores. It starts no goroutine.
 func NewQueue(coreCount int) *Queue {
 	q := &Queue{origin: time.Now(), coreCount: coreCount}
 	q.Cores = q.newCores()
+	q.MeasureRoundTrip = func() time.Duration { return 0 }
+	q.CountBusyGoroutines = func() int { return 0 }
+	q.computeInitialBaseline = sync.OnceValue(func() time.Duration { return promptLatency + nominalSyncTime + 2*q.MeasureRoundTrip() })
 	return q
 }
 
@@ -106,15 +117,16 @@ func (r *Resource) expireLeases(now time.Duration) {
 		l := &r.lanes[priority]
 		for index := 0; index < len(l.holders) && l.lease > 0 && now-l.holders[index].since >= l.lease; {
 			held := l.holders[index]
+			if r == r.queue.Cores && now-held.since < starvedLeaseDuration && r.queue.isStarved(now) {
+				break
+			}
 			if r != r.queue.Cores || held.MayBlock {
 				held.state = stateFree
 			} else if !r.queue.markOverdue(held, now) {
 				index++
 				continue
 			}
-			if r.options.IsAdaptive {
-				l.adaptLimit(l.lease, now)
-			}
+			l.recordHolder(l.lease, now)
 			l.removeHolder(held)
 		}
 	}

@@ -21,6 +21,8 @@ type load struct {
 	sliceDuration     time.Duration // Default: a millisecond.
 	// afterSlices is the request's work outside its slices.
 	afterSlices func()
+	// roundTrip is the distance of the peers, which is part of afterSlices.
+	roundTrip time.Duration
 
 	mutex        sync.Mutex
 	latencies    []time.Duration // Of the requests that finished while the load was offered.
@@ -85,6 +87,7 @@ func (l *load) serveRequest(q *testNode, end time.Time) {
 func offerLoads(t *testing.T, loads ...*load) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newTestNode()
+		q.MeasureRoundTrip = func() time.Duration { return loads[0].roundTrip }
 		end := time.Now().Add(loadDuration)
 		var requests sync.WaitGroup
 		for index, current := range loads {
@@ -249,7 +252,7 @@ func (b *bottleneck) newUse(serviceTime, propagationTime time.Duration) func() {
 func TestQueriesAreLimitedByABottleneckOutsideTheirSlices(t *testing.T) {
 	for propagationTime, minServedPercent := range map[time.Duration]int{0: 95, 50 * time.Millisecond: 85} {
 		var link bottleneck
-		writes := &load{priority: LiveWrite, requestsPerSecond: 100, afterSlices: link.newUse(4*time.Millisecond, propagationTime)}
+		writes := &load{priority: LiveWrite, requestsPerSecond: 100, roundTrip: propagationTime, afterSlices: link.newUse(4*time.Millisecond, propagationTime)}
 		queries := &load{priority: Dashboard, requestsPerSecond: 1200, afterSlices: link.newUse(5*time.Millisecond, propagationTime)}
 		offerLoads(t, writes, queries)
 		capacity := int(0.6 * loadDuration.Seconds() / 0.005)
@@ -268,6 +271,9 @@ func TestQueriesThatOnlyWaitAreNotRefused(t *testing.T) {
 		},
 	} {
 		queries := &load{priority: Dashboard, requestsPerSecond: 500, sliceCount: 1, afterSlices: wait}
+		if name == "distant peers" {
+			queries.roundTrip = 100 * time.Millisecond
+		}
 		slowWrites := &load{priority: LiveWrite, requestsPerSecond: 100, afterSlices: func() {
 			wait()
 			time.Sleep(200 * time.Millisecond)
@@ -423,4 +429,24 @@ func TestResourceServesByPriorityAndThenByArrival(t *testing.T) {
 		}
 		requireIdle(t, q)
 	})
+}
+
+func TestPreemptedSlicesKeepTheirCores(t *testing.T) {
+	for busyCount, expectedWait := range map[int]time.Duration{2: sendLeaseDuration, 20: starvedLeaseDuration} {
+		synctest.Test(t, func(t *testing.T) {
+			q := NewQueue(1)
+			q.CountBusyGoroutines = func() int { return busyCount }
+			start := time.Now()
+			for range 2 {
+				slot := Slot{MayBlock: true}
+				if err := q.Cores.Acquire(t.Context(), &Ticket{Priority: Dashboard}, &slot, time.Time{}); err != nil {
+					t.Fatal(err)
+				}
+				defer slot.Release()
+			}
+			if actual := time.Since(start); actual != expectedWait {
+				t.Errorf("with %d busy goroutines the second slice waited for %v, expected %v", busyCount, actual, expectedWait)
+			}
+		})
+	}
 }

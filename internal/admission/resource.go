@@ -42,8 +42,8 @@ type Options struct {
 	// Up to MaxDelay of queueing causes no refusal, so a stall or a burst costs only time.
 	// A longer delay shows an overload, and until that ends the limit is OverloadDelay.
 	MaxDelay, OverloadDelay time.Duration
-	// IsAdaptive lowers Limit while live writes or the holders themselves are delayed. It requires a Lease.
-	// IsPaced also spaces the grants while both are, down to a small fraction of one holder on average.
+	// IsAdaptive lowers Limit while live writes or the holders themselves are delayed.
+	// IsPaced spaces the grants while both are, down to a small fraction of one holder on average. Each requires a Lease.
 	IsAdaptive, IsPaced bool
 }
 
@@ -52,7 +52,7 @@ type Resource struct {
 	queue   *Queue
 	options Options
 	lanes   [priorityCount]lane
-	latency latencyMeter // Of the holders, if it is adaptive.
+	latency latencyMeter // Of the holders, if it is adaptive or paced.
 }
 
 // lane holds the requests of one priority for one resource. Queue.mutex guards all but the atomic fields.
@@ -88,7 +88,7 @@ func (q *Queue) NewResource(options Options) *Resource {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.resources = append(q.resources, r)
-	if options.IsPaced {
+	if options.IsAdaptive && options.IsPaced {
 		q.queries = r
 	}
 	return r

@@ -97,8 +97,8 @@ func (s *Slot) Release() {
 	now := q.readClock()
 	if l.resource == q.Cores {
 		q.endSlice(s, now)
-	} else if l.resource.options.IsAdaptive && s.state == stateHeld {
-		l.adaptLimit(min(now-s.since, l.lease), now)
+	} else if s.state == stateHeld {
+		l.recordHolder(min(now-s.since, l.lease), now)
 	}
 	switch s.state {
 	case stateHeld:

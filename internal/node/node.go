@@ -168,6 +168,8 @@ func (n *Node) Start(ctx context.Context) error {
 		return err
 	}
 	queue := admission.NewQueue(admission.CountCores())
+	queue.MeasureRoundTrip = n.transport.MeasureRoundTrip
+	queue.CountBusyGoroutines = admission.NewGoroutineCounter()
 	n.Registry.MustRegister(queue)
 	restoredClusterID := ""
 	if clusterMap.RestoredBackup != "" {

@@ -54,7 +54,7 @@ func (b *Budget) createLimits() {
 		},
 	})
 	b.LongQueries = q.NewResource(admission.Options{
-		Name: "long_query", Limit: min(4+2*coreCount, 16), Lease: 50 * time.Millisecond, MaxDelay: maxQueryDelay, OverloadDelay: 500 * time.Millisecond,
+		Name: "long_query", Limit: min(4+2*coreCount, 16), Lease: 50 * time.Millisecond, MaxDelay: maxQueryDelay, OverloadDelay: 500 * time.Millisecond, IsPaced: true,
 		HasRoom: func(admission.Priority) bool {
 			return b.hasSpareMemory() && hasShortCoreQueue(admission.Scan, maxScanWaitersPerCore)
 		},

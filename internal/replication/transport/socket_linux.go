@@ -19,3 +19,12 @@ func measureBacklog(descriptor int) (unsentBytes int, queueDelay time.Duration) 
 	}
 	return int(info.Notsent_bytes), (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
 }
+
+// readLeastRoundTrip returns the shortest recent round trip of a socket, which no load on either machine lengthens.
+func readLeastRoundTrip(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond
+}

@@ -10,3 +10,6 @@ func setUserTimeout(int, time.Duration) error { return nil }
 
 // measureBacklog returns zeros, so a backlog shows only once the socket's buffer is full.
 func measureBacklog(int) (unsentBytes int, queueDelay time.Duration) { return 0, 0 }
+
+// readLeastRoundTrip returns zero, because the system does not report it.
+func readLeastRoundTrip(int) time.Duration { return 0 }
