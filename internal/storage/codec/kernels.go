@@ -24,6 +24,7 @@ type kernelSet struct {
 	sampleWindows       func(values []uint64) (center, drift uint64, centerBits, deltaBits, driftBits int)
 	divideResiduals     func(quotients, codes []uint64, divisor *exactDivisor) (count int)
 	listPositions       func(positions []uint16, bitmap []uint64) (count int)
+	extractBits         func(dst, words, masks []uint64) (bitCount int)
 	listGaps            func(gaps []uint64, positions []uint16)
 	accumulateGaps      func(positions []uint16, gaps []uint64) (total, union uint64)
 	writeUnaryCodes     func(buffer []byte, codes []uint64, shift uint64) (byteCount int, hasEscape bool)
@@ -51,7 +52,7 @@ var portableKernels = kernelSet{
 	addOffset: addOffset, accumulateDeltas: accumulateDeltas, sumIntegers: sumIntegers, sumFloats: sumFloats,
 	splitPrinted: splitPrinted, expandPrinted: expandPrinted, findFittingScale: findFittingScale, sampleWindows: sampleWindows,
 	divideResiduals: divideResiduals, listPositions: listPositions, listGaps: listGaps, accumulateGaps: accumulateGaps,
-	writeUnaryCodes: writeUnaryCodes,
+	writeUnaryCodes: writeUnaryCodes, extractBits: extractBits,
 }
 
 const (
@@ -219,6 +220,27 @@ func listPositions(positions []uint16, bitmap []uint64) (count int) {
 		}
 	}
 	return count
+}
+
+// extractBits concatenates the bits of words that masks select, and returns their number. No other bit of words is set.
+// dst has one more element than words.
+func extractBits(dst, words, masks []uint64) (bitCount int) {
+	clear(dst)
+	for index, mask := range masks {
+		// The loop visits the zeros or the ones, whichever are fewer.
+		visited, count := words[index], bits.OnesCount64(mask)
+		var extracted uint64
+		if 2*bits.OnesCount64(visited) > count {
+			visited, extracted = mask&^visited, 1<<count-1
+		}
+		for ; visited != 0; visited &= visited - 1 {
+			extracted ^= 1 << (bits.OnesCount64(mask&(visited-1)&^visited) & 63)
+		}
+		dst[bitCount/64] |= extracted << (bitCount % 64)
+		dst[bitCount/64+1] = extracted >> (64 - bitCount%64)
+		bitCount += count
+	}
+	return bitCount
 }
 
 // listGaps sets each gaps[i] to the number of positions between positions[i] and positions[i+1], modulo 2^16.

@@ -30,6 +30,7 @@ func init() {
 		splitPrinted: splitPrintedAVX512, expandPrinted: expandPrintedAVX512, findFittingScale: findFittingScaleAVX512,
 		sampleWindows: sampleWindowsAVX512, divideResiduals: divideResidualsAVX512, listPositions: listPositionsAVX512,
 		listGaps: listGapsAVX512, accumulateGaps: accumulateGapsAVX512, writeUnaryCodes: writeUnaryCodesAVX512,
+		extractBits: extractBitsAVX512,
 	}
 }
 
@@ -90,6 +91,7 @@ func findFittingScaleAVX512(sample []float64, first floatModel, endScale row.Kin
 func sampleWindowsAVX512(values []uint64) (center, drift uint64, centerBits, deltaBits, driftBits int)
 func divideResidualsAVX512(quotients, codes []uint64, divisor *exactDivisor) (count int)
 func listPositionsAVX512(positions []uint16, bitmap []uint64) (count int)
+func extractBitsAVX512(dst, words, masks []uint64) (bitCount int)
 func listGapsAVX512(gaps []uint64, positions []uint16)
 func accumulateGapsAVX512(positions []uint16, gaps []uint64) (total, union uint64)
 func writeUnaryCodesAVX512(buffer []byte, codes []uint64, shift uint64) (byteCount int, hasEscape bool)

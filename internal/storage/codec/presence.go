@@ -54,6 +54,12 @@ func (b Bitmap) AppendPositions(dst []uint16, maxCount int) []uint16 {
 	return positions[:len(dst)+kernels.listPositions(added, b)]
 }
 
+// ExtractRows returns, in the memory of dst, the set of the indexes that the rows of b have among those of its superset.
+func (b Bitmap) ExtractRows(dst, superset Bitmap) Bitmap {
+	dst, _ = extendSlice(dst[:0], len(b)+1)
+	return dst[:(kernels.extractBits(dst, b, superset[:len(b)])+63)/64]
+}
+
 // AppendPresence appends the encoding of the presentCount rows in present, out of rowCount, to dst. The full set takes one byte.
 func (e *Encoder) AppendPresence(dst []byte, present Bitmap, presentCount, rowCount int) []byte {
 	if presentCount == rowCount {

@@ -88,3 +88,41 @@ TEXT ·accumulateGapsAVX512(SB), NOSPLIT, $0-64
 	MOVQ AX, union+56(FP)
 	VZEROUPPER
 	RET
+
+// It needs only BMI2, but PEXT is slow on some processors without AVX-512.
+//
+// func extractBitsAVX512(dst, words, masks []uint64) (bitCount int)
+TEXT ·extractBitsAVX512(SB), NOSPLIT, $0-80
+	MOVQ dst_base+0(FP), DI
+	MOVQ words_base+24(FP), SI
+	MOVQ masks_base+48(FP), R8
+	XORL CX, CX // The number of bits so far.
+	XORL R9, R9 // Those in the incomplete word.
+	XORL BX, BX
+	JMP check
+
+loop:
+	MOVQ (R8)(BX*8), DX
+	MOVQ (SI)(BX*8), AX
+	PEXTQ DX, AX, AX
+	POPCNTQ DX, DX
+	XORL R10, R10
+	SHLQ CX, AX, R10 // The bits that overflow the word.
+	SHLXQ CX, AX, AX
+	ORQ AX, R9
+	MOVQ CX, R11
+	SHRQ $6, R11
+	MOVQ R9, (DI)(R11*8)
+	MOVQ R10, 8(DI)(R11*8)
+	ADDQ CX, DX
+	XORQ DX, CX
+	TESTL $64, CX
+	CMOVQNE R10, R9
+	MOVQ DX, CX
+	INCQ BX
+
+check:
+	CMPQ BX, masks_len+56(FP)
+	JLT loop
+	MOVQ CX, bitCount+72(FP)
+	RET

@@ -61,3 +61,30 @@ func FuzzDecodePresence(f *testing.F) {
 		}
 	})
 }
+
+func TestExtractRowsRanksTheSubset(t *testing.T) {
+	check := func() {
+		var actual Bitmap
+		for seed := range uint64(3000) {
+			random := rand.New(rand.NewPCG(seed, 12))
+			probabilities := []float64{0, 0.02, 0.5, 0.98, 1}
+			rowCount, inSuperset, inSubset := random.IntN(400), probabilities[random.IntN(5)], probabilities[random.IntN(5)]
+			var superset, subset, ranks []uint16
+			for position := range uint16(rowCount) {
+				if random.Float64() >= inSuperset {
+					continue
+				}
+				if random.Float64() < inSubset {
+					subset, ranks = append(subset, position), append(ranks, uint16(len(superset)))
+				}
+				superset = append(superset, position)
+			}
+			actual = MakeBitmap(nil, subset, rowCount).ExtractRows(actual, MakeBitmap(nil, superset, rowCount))
+			if expected := MakeBitmap(nil, ranks, len(superset)); !slices.Equal(actual, expected) {
+				t.Fatalf("seed %d: ExtractRows = %x, expected %x", seed, actual, expected)
+			}
+		}
+	}
+	check()
+	runWithPortableKernels(check)
+}

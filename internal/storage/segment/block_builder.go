@@ -93,7 +93,7 @@ func (b *columnSetBuilder) finishColumns(encoder *codec.Encoder, lists []*fieldG
 		default:
 			present := b.locateRows(&column)
 			if rowCount < b.rowCount {
-				b.extracted = lists[column.list].extractRows(b.extracted, present, int(column.valueCount))
+				b.extracted = present.ExtractRows(b.extracted, lists[column.list].rows)
 				present = b.extracted
 			}
 			body = encoder.AppendPresence(body, present, int(column.valueCount), rowCount)

@@ -220,27 +220,6 @@ func (f *fieldGroup) admitsColumn(rows codec.Bitmap, maxRuns int) bool {
 	return true
 }
 
-// extractRows returns, in the memory of dst, the set of the indexes that rows, a subset of the group's, have among the group's.
-func (f *fieldGroup) extractRows(dst, rows codec.Bitmap, count int) codec.Bitmap {
-	// The loop visits the absent or the present rows, whichever are fewer.
-	var inversion uint64
-	if 2*count > f.rowCount {
-		inversion = ^inversion
-		dst = fillBitmap(dst, f.rowCount)
-	} else {
-		dst = clearBitmap(dst, (f.rowCount+63)/64)
-	}
-	earlierCount := 0
-	for index, word := range f.rows[:len(rows)] {
-		for visited := (rows[index] ^ inversion) & word; visited != 0; visited &= visited - 1 {
-			rank := uint(earlierCount + bits.OnesCount64(word&(visited^(visited-1))) - 1)
-			dst[rank/64] ^= 1 << (rank % 64)
-		}
-		earlierCount += bits.OnesCount64(word)
-	}
-	return dst
-}
-
 func isSubset(rows, superset codec.Bitmap) bool {
 	var excess uint64
 	for index, word := range superset[:len(rows)] {

@@ -55,7 +55,7 @@ type shardLoader struct {
 	applyTime, flushTime, mergeTime, rollupTime time.Duration
 }
 
-func newShardLoader(b *testing.B, config generator.Config) *shardLoader {
+func newShardLoader(b testing.TB, config generator.Config) *shardLoader {
 	fleet, err := generator.New(config)
 	requireNoError(b, err)
 	loader := &shardLoader{

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,4 +59,33 @@ func TestSamplePeriodsEqualReplayAcrossAnUpgrade(t *testing.T) {
 		t.Error("no segment had several timestamp lists")
 	}
 	t.Log(coverage)
+}
+
+// measureSegmentBytes returns the size of the segments of commands after a flush and after a compaction.
+func measureSegmentBytes(t *testing.T, commands [][]byte, format *topology.ClusterFormat) (flushedBytes, compactedBytes float64) {
+	replica := openReplica(t, memfs.New(), SharedOptions{Format: format})
+	for part := range slices.Chunk(commands, len(commands)/2+1) {
+		for _, command := range part {
+			replica.applyNext(command)
+		}
+		requireNoError(t, replica.flushAll())
+	}
+	flushedBytes = float64(replica.Stats().SegmentBytes)
+	requireNoError(t, replica.Compact(t.Context()))
+	return flushedBytes, float64(replica.Stats().SegmentBytes)
+}
+
+func TestTimestampListsShrinkFleetAndEnlargeNoProfile(t *testing.T) {
+	t.Parallel()
+	for profile, maxRatio := range map[string]float64{"fleet": 0.9, "tidy": 1, "narrow": 1, "vibration": 1, "history": 1} {
+		config := makeShardConfig(profile)
+		config.Turbines = min(config.Turbines, 60)
+		commands := newShardLoader(t, config).generateCommands(4 << 20)
+		oldFlushed, oldCompacted := measureSegmentBytes(t, commands, new(topology.ClusterFormat))
+		flushed, compacted := measureSegmentBytes(t, commands, nil)
+		t.Logf("%s: %v to %v bytes flushed, and %v to %v compacted", profile, oldFlushed, flushed, oldCompacted, compacted)
+		if flushed > maxRatio*oldFlushed || compacted > maxRatio*oldCompacted {
+			t.Errorf("%s: a size at format 6 exceeds %v times that at format 5", profile, maxRatio)
+		}
+	}
 }
