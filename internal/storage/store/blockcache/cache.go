@@ -18,12 +18,17 @@ const (
 	// maxPrefetchBytes bounds one read of several columns. maxPrefetchWaste bounds its size over that of the selected ones.
 	maxPrefetchBytes = 256 << 10
 	maxPrefetchWaste = 4
+	// windowBytes is the usual size of one read if the selected columns exceed maxPrefetchBytes.
+	windowBytes = 16 << 10
 )
 
 // blockHeader is the decoded header of a block, and what later fields will need of it.
 type blockHeader struct {
 	columns    segment.ColumnSet
 	timestamps timestampLists
+	// One read fetches windowLength selected fields. The next is due at the field windowEnd.
+	windowLength int
+	windowEnd    row.FieldIndex
 
 	// Slow fields that share the list of fast ones take less memory decoded than that list does. slowEnds[i]
 	// is the end of the readings of the selected field with the index firstSlowField+i.
@@ -118,13 +123,13 @@ func (c *Cache) SumCapacity() (sizeBytes int) {
 }
 
 // load returns the header at extent. It decodes into fallback if the cache is disabled or full. Otherwise it
-// fetches the selected columns from field on with one read, if they are most of those bytes.
+// fetches the selected columns from field on with few reads.
 func (c *Cache) load(reader *segment.Reader, extent segment.Extent, field row.FieldIndex, fallback *blockHeader) (*blockHeader, error) {
 	header := fallback
 	key := headerKey{reader, extent.Offset}
 	if c.enabled {
 		if cached := c.byKey[key]; cached != nil {
-			return cached, nil
+			return cached, c.advanceWindow(reader, cached, field)
 		}
 		if c.sizeBytes < maxCachedHeaderBytes {
 			if len(c.storage) == len(c.byKey) {
@@ -139,11 +144,30 @@ func (c *Cache) load(reader *segment.Reader, extent segment.Extent, field row.Fi
 		return header, err
 	}
 	first, _ := slices.BinarySearch(c.fields, field)
-	if span, selectedBytes := header.columns.LocateFields(c.fields[first:]); span.Length <= min(maxPrefetchBytes, maxPrefetchWaste*selectedBytes) {
-		if err := reader.Prefetch(&header.columns, span); err != nil {
-			return nil, err
-		}
+	header.windowLength, header.windowEnd = len(c.fields)-first, field
+	if span, _ := header.columns.LocateFields(c.fields[first:]); span.Length > maxPrefetchBytes {
+		header.windowLength = 1 + int(int64(header.windowLength)*windowBytes/span.Length)
+	}
+	if err := c.advanceWindow(reader, header, field); err != nil {
+		return nil, err
 	}
 	c.byKey[key], c.sizeBytes = header, c.sizeBytes+header.columns.EstimateDecodedBytes()
 	return header, nil
+}
+
+// advanceWindow fetches the next selected columns from field on with one read, if that is due and they are most of those bytes.
+func (c *Cache) advanceWindow(reader *segment.Reader, header *blockHeader, field row.FieldIndex) error {
+	if field < header.windowEnd {
+		return nil
+	}
+	first, _ := slices.BinarySearch(c.fields, field)
+	window := c.fields[first:min(first+header.windowLength, len(c.fields))]
+	if len(window) == 0 {
+		return nil
+	}
+	header.windowEnd = window[len(window)-1] + 1
+	if span, selectedBytes := header.columns.LocateFields(window); span.Length <= min(maxPrefetchBytes, maxPrefetchWaste*selectedBytes) {
+		return reader.Prefetch(&header.columns, span)
+	}
+	return nil
 }
