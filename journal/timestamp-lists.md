@@ -27,11 +27,21 @@ That layout is the case of one list, so one reader serves versions 1 to 4.
 | | Flushed | First merge | Dense |
 |---|---|---|---|
 | `fleet` | 1.314 to 1.120 | 1.098 to 0.936 | 1.018 to 0.890 |
+| `vibration` | 1.586 to 1.531 | 1.564 to 1.511 | 1.540 to 1.487 |
 
-`tidy` and `narrow` have no sparse column, and their files are unchanged.
+`bench/storage.sh` with 8 hours of `fleet` gave **0.841** bytes per reading with rollups, against 0.969, and wrote 3.0 times that. A sample of `history` shrank by 4%.
+The sizes of `tidy` and `narrow` are unchanged, and so are those of the four real files after a flush.
+
+A rolling upgrade from 0.5.0 under load wrote only version 1 until the last node had restarted, and then version 4. It included catch-up by segments, and the data check and `verify` passed.
+0.5.0 restored the backup from the mixed cluster, and refused the later one by its manifest version. If the format rises during a backup, the manifest has version 3, and 0.5.0 fails at the first segment of version 4.
 
 ## What failed
 
 - Crediting each column with the whole presence set of its group made 8 of 300 random patterns 5 to 14% larger. A column that lacks a fifth of its values still needs a set. The estimate now counts half,
   and the longer entries. No pattern grows by more than 2%, except for one extra copy of the timestamps where later sources share them.
 - Wrong guess: that the format alone would make merges faster. The merger still worked on the union of the lists, which it now had to compute: 9.6 ns before, 10.2 to 11.1 after.
+  [merge-by-rank.md](merge-by-rank.md) has the merger that uses the lists.
+
+## What is left
+
+Of 0.841 bytes, 0.73 are values, within 5% of their entropy, and 0.042 are rollups. Timestamps as a grid and a jitter would save about 0.01 by estimate. So 0.78 needs smaller rollups and better value models together.
