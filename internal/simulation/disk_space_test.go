@@ -106,7 +106,12 @@ func (s *simulation) commitOnAllShards(newRequest func() *request) {
 	for shard, model := range s.shards {
 		r := newRequest()
 		b := s.newBatch(false, []*shardModel{model}, r)
+		sendTime := s.now
 		isCommitted := s.runUntil(healTimeout, func() bool {
+			if r.appliedIndex == 0 && s.now > sendTime+2*writeTimeout { // Its outcome is unknown, so the operator repeats the command.
+				r, sendTime = newRequest(), s.now
+				b = s.newBatch(false, []*shardModel{model}, r)
+			}
 			if leader := s.findLeader(topology.ShardID(shard)); leader != nil && r.sendCount == r.rejectedCount {
 				s.send(b, leader)
 				s.runFor(0)
