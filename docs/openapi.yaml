@@ -114,12 +114,22 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /query:
     parameters:
-      - {name: q, in: query, required: true, schema: {type: string}, description: "CREATE DATABASE name"}
+      - {name: q, in: query, required: true, schema: {type: string, maxLength: 262144}, description: "InfluxQL statements, separated by semicolons"}
+      - {name: db, in: query, schema: {type: string}, description: "The database, as in /write. Without it, the default bucket"}
+      - {name: rp, in: query, schema: {type: string}, description: "The retention policy, as in /write"}
+      - {name: params, in: query, schema: {type: string}, description: "A JSON object with the value of each $name in q"}
+      - {name: epoch, in: query, schema: {enum: [rfc3339, "n", ns, u, us, µ, ms, s, m, h]}, description: "The unit of timestamps. The default is RFC 3339 in JSON, and ns in CSV"}
+      - {name: chunked, in: query, schema: {type: boolean}, description: One JSON document per line}
+      - {name: chunk_size, in: query, schema: {type: integer, default: 10000}, description: The most rows of a chunk}
+      - {name: pretty, in: query, schema: {type: boolean}, description: One row per line}
+      - {$ref: "#/components/parameters/timeout"}
     get: &influxQuery
-      summary: Accept CREATE DATABASE, which has no effect, and explain that there is no other InfluxQL
+      summary: Run InfluxQL's SELECT and SHOW (docs/reference/influxql.md). A write token may send only CREATE DATABASE, which has no effect
       x-roles: [read, write]
       responses:
-        "200": {description: An empty InfluxDB result, content: {application/json: {}}}
+        "200":
+          description: One result for each statement, with its series or its error. CSV answers a request that accepts application/csv or text/csv
+          content: {application/json: {}, text/csv: {}}
         default: {$ref: "#/components/responses/Error"}
     post: *influxQuery
   /api/v1/rejected_lines:

@@ -27,6 +27,9 @@ func (q *query) decodeAnswer(body []byte) (answer, error) {
 	if q.usesPromQL {
 		return q.decodePromQL(body)
 	}
+	if q.endpoint == influxQLEndpoint {
+		return q.decodeInfluxQL(body)
+	}
 	decode := map[string]func([]byte) ([]record, error){"csv": decodeCSV, "parquet": decodeParquet}[q.parameters.Get("format")]
 	if decode == nil {
 		return q.decodeJSON(body)

@@ -41,6 +41,8 @@ type Options struct {
 	Churn bool
 	// OmitsReports leaves out the queries of report.go, some of which release 0.2.0 answers differently.
 	OmitsReports bool
+	// UsesInfluxQL asks for the panels in InfluxQL. That sees no series of remote write, so line protocol replaces it.
+	UsesInfluxQL bool
 }
 
 // Workload is a running or finished workload.

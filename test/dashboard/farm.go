@@ -60,7 +60,11 @@ func (w *Workload) startLiveFarms(ctx context.Context) {
 	// Package load uses the same turbine names, so that its volume causes seals and merges in these shards.
 	w.addFarm("dashboard", "t", 1, &lineSender{})
 	w.addFarm("dashboard", "t", 2, &spoolSender{})
-	w.addFarm("dashboard", "t", 4, &remoteSender{})
+	if w.options.UsesInfluxQL {
+		w.addFarm("dashboard", "t", 4, &lineSender{})
+	} else {
+		w.addFarm("dashboard", "t", 4, &remoteSender{})
+	}
 	w.addFarm("dashboard", "t", 9, &lineSender{})
 	for _, farm := range w.farms {
 		w.workers.Go(func() { w.recordError(farm.run(ctx, farm.changeLiveData)) })

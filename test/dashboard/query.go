@@ -113,7 +113,7 @@ func (w *Workload) drawQuery(random *rand.Rand, kind string) *query {
 
 // drawPanel favors a few turbines and fields, so that queries repeat and caches are used.
 func (w *Workload) drawPanel(random *rand.Rand, kind string, now int64) *query {
-	q := &query{kind: kind, usesPromQL: random.IntN(3) == 0, fields: allFields, turbines: w.turbines}
+	q := &query{kind: kind, usesPromQL: random.IntN(3) == 0 && !w.options.UsesInfluxQL, fields: allFields, turbines: w.turbines}
 	if !strings.HasPrefix(kind, "turbine") && kind != "farm_latest" {
 		q.fields = []int{random.IntN(1 + random.IntN(len(fieldNames)))}
 	}
@@ -144,6 +144,9 @@ func (w *Workload) drawPanel(random *rand.Rand, kind string, now int64) *query {
 			q.function, q.isCombined = "mean", true
 		}
 		q.setSteps(selector, now, []int64{day, day, hour, 10 * minute, minute, 10 * second}[random.IntN(6)])
+	}
+	if w.options.UsesInfluxQL {
+		w.translateToInfluxQL(random, q)
 	}
 	return q
 }
@@ -238,6 +241,9 @@ func (w *Workload) checkQuery(client *apiclient.Client, baseURL string, q *query
 		parameters.Set("consistency", "follower")
 	}
 	requestURL := baseURL + "/api/v1/" + q.endpoint + "?" + parameters.Encode()
+	if q.endpoint == influxQLEndpoint {
+		requestURL = baseURL + "/query?" + q.parameters.Encode()
+	}
 	body, err := client.Get(requestURL)
 	if err != nil {
 		return err

@@ -48,7 +48,7 @@ func serveAnswer(response http.ResponseWriter, request *http.Request, service *q
 		writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
 		return
 	}
-	key := request.URL.EscapedPath() + "?" + request.URL.RawQuery
+	key := contentType + " " + request.URL.EscapedPath() + "?" + request.URL.RawQuery
 	if len(request.PostForm) > 0 {
 		key += " " + request.PostForm.Encode()
 	}

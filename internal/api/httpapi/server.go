@@ -88,6 +88,7 @@ func (s *Server) buildRoutes() *routeTable {
 	registerWriteRoutes(routes, s.node.Writer)
 	registerReadRoutes(routes, s.node.Queries, s.node.Retention.ReadingsFloor)
 	registerPrometheusRoutes(routes, s.node.Queries, s.node.Retention.LoadSettings)
+	registerInfluxQLRoutes(routes, s.node.Queries, s.node.Retention, s.access.checkRequest)
 	routes.add("GET /{$}", rolePublic, console.ServeFile)
 	routes.add("GET /static/", rolePublic, console.ServeFile)
 	return routes

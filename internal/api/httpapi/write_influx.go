@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"net/http"
-	"regexp"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/ingest"
@@ -47,19 +46,4 @@ func registerInfluxRoutes(routes *routeTable) {
 			"name": "sensorlog", "message": "the process is running", "status": "pass", "checks": []string{}, "version": influxVersion,
 		})
 	})
-	routes.add("GET /query", roleRead|roleWrite, handleInfluxQuery)
-	routes.add("POST /query", roleRead|roleWrite, handleInfluxQuery)
-}
-
-var createDatabasePattern = regexp.MustCompile(`(?i)^\s*CREATE\s+DATABASE\s+("([^"\\]|\\.)+"|\w+)\s*;?\s*$`)
-
-// handleInfluxQuery accepts CREATE DATABASE, which has no effect: a bucket exists once it is written.
-func handleInfluxQuery(response http.ResponseWriter, request *http.Request) {
-	request.Body = http.MaxBytesReader(response, request.Body, 64<<10)
-	if !createDatabasePattern.MatchString(request.FormValue("q")) {
-		writeError(response, http.StatusBadRequest, "invalid",
-			"the only supported InfluxQL statement is CREATE DATABASE name; read through /api/v1/readings or /api/v1/query")
-		return
-	}
-	writeJSON(response, http.StatusOK, map[string]any{"results": []any{map[string]int{"statement_id": 0}}})
 }

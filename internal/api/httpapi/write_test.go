@@ -77,9 +77,6 @@ func TestWriteEndpoints(t *testing.T) {
 		{"POST /api/v1/write", "Content-Type: application/x-protobuf;proto=io.prometheus.write.v2.Request", "\x00", 415, "1.0"},
 		{"HEAD /ping", "", "", 204, ""},
 		{"GET /health", "", "", 200, `"status":"pass"`},
-		{"POST /query", form, "q=CREATE+DATABASE+%22my+db%22", 200, `{"results":[{"statement_id":0}]}`},
-		{"GET /query?q=SELECT+1", "", "", 400, "only supported"},
-		{"POST /query", form, "q=CREATE+DATABASE+a%3BDROP+DATABASE+b", 400, "only supported"},
 	} {
 		response := serveWrite(mux, test.request, test.header, test.body)
 		if response.Code != test.expectedStatus || !strings.Contains(response.Body.String(), test.expectedText) {

@@ -90,6 +90,9 @@ func (s *Service) LoadSettings() (store.Floors, store.Directions) {
 	return current.Floors, current.Directions
 }
 
+// ReadingsPeriod returns how long readings are kept, or 0 for forever.
+func (s *Service) ReadingsPeriod() time.Duration { return time.Duration(s.current.Load().Readings) }
+
 // Describe returns the settings, with a warning if the floors cannot rise.
 func (s *Service) Describe(ctx context.Context) Status {
 	current := *s.current.Load()

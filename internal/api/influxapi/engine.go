@@ -1,0 +1,187 @@
+// Package influxapi evaluates InfluxQL's SELECT and SHOW over a query.Service, and prints the results as InfluxDB 1 does.
+//
+// A SELECT is compiled to a selection (selection.go, conditions.go, expression.go). The shards compute those of its
+// aggregates that they can (pushdown.go). All else is computed from rows, which scan.go reads in slices of bounded
+// size and merge.go puts in order. aggregates.go joins the aggregates into rows, and output.go evaluates the columns.
+package influxapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/influxdata/influxql"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+)
+
+const (
+	// maxSliceBytes bounds the readings that a scan holds at a time.
+	maxSliceBytes = 32 << 20
+	// workPerTurn is the number of values that are processed before other work may take the core.
+	workPerTurn = 16384
+)
+
+// Retention is the part of retention.Service that an Engine uses.
+type Retention interface {
+	LoadSettings() (store.Floors, store.Directions)
+	ReadingsPeriod() time.Duration
+}
+
+// Engine runs InfluxQL queries. It is safe for concurrent use.
+type Engine struct {
+	service    *query.Service
+	retention  Retention
+	knownTags  tagCache
+	sliceBytes int
+}
+
+// NewEngine returns an Engine that reads only through service.
+func NewEngine(service *query.Service, retention Retention) *Engine {
+	return &Engine{service: service, retention: retention, sliceBytes: int(min(maxSliceBytes, service.QueryMemoryBytes()/4))}
+}
+
+func (e *Engine) loadFloors() store.Floors {
+	floors, _ := e.retention.LoadSettings()
+	return floors
+}
+
+// Request holds the parameters of /query.
+type Request struct {
+	Text                      string
+	Parameters                string // A JSON object with the values of bound parameters, or empty.
+	Database, RetentionPolicy string
+	Timeout                   time.Duration // Of all statements together. Zero means query.DefaultTimeout.
+}
+
+// execution is the state of one request.
+type execution struct {
+	*Engine
+	ctx     context.Context
+	request Request
+	ticket  *query.Ticket
+	now     time.Time
+	// hasLongRange means that the ticket has been admitted for a long range.
+	hasLongRange bool
+
+	pacer     *query.OutputPacer
+	workCount int
+
+	// The current statement.
+	memory   *query.Reservation
+	warnings []string
+}
+
+// Execute writes the answer to request. The error of a statement is part of the answer, if it would recur and none of
+// its rows have been sent. After any returned error, the caller must abort an answer that has begun.
+func (e *Engine) Execute(ctx context.Context, ticket *query.Ticket, request Request, writer *Writer) (err error) {
+	defer query.RecoverPanic(&err)
+	statements, err := parseStatements(ticket, request)
+	if err != nil {
+		return err
+	}
+	request.Timeout = cmp.Or(request.Timeout, query.DefaultTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout, query.ErrTimeout)
+	defer cancel()
+	x := &execution{Engine: e, ctx: ctx, request: request, ticket: ticket, now: time.Now(), pacer: e.service.NewOutputPacer(), memory: e.service.NewReservation()}
+	defer x.memory.Release()
+	defer x.pacer.Pause()
+	writer.beforeSend = x.pacer.Pause
+	var failure error
+	for index, statement := range statements {
+		x.memory.Release()
+		x.warnings = nil
+		writer.beginResult(index)
+		if failure != nil {
+			failure = errors.New("not executed")
+		} else if failure = x.executeStatement(statement, writer); failure == nil {
+			if err := writer.endResult(x.warnings); err != nil {
+				return err
+			}
+			continue
+		} else if !errors.Is(failure, query.ErrInvalid) && !errors.Is(failure, query.ErrLimit) {
+			return failure
+		}
+		if !writer.replaceResult(failure) {
+			return failure
+		}
+	}
+	return writer.finish()
+}
+
+func (x *execution) executeStatement(statement influxql.Statement, writer *Writer) error {
+	switch statement := statement.(type) {
+	case *influxql.SelectStatement:
+		if err := x.expandWildcards(statement); err != nil {
+			return err
+		}
+		compiled, err := x.compileSelection(statement, nil, row.AllTime)
+		if err != nil {
+			return err
+		}
+		writer.location = compiled.grid.location
+		return compiled.writeResult(writer)
+	case *influxql.CreateDatabaseStatement:
+		if statement.RetentionPolicyCreate {
+			return newUnsupportedError("CREATE DATABASE with a retention policy")
+		}
+		return nil // A bucket exists once it is written.
+	}
+	return x.executeShow(statement, writer)
+}
+
+// prepareRead must precede each call of the service, because a goroutine must not wait for a read during its turn.
+func (x *execution) prepareRead(selectors [][]*labels.Matcher, times row.TimeRange) query.Request {
+	x.pacer.Pause()
+	return query.Request{Selectors: selectors, Range: times, Timeout: x.request.Timeout}
+}
+
+// prepareScan is prepareRead for a read whose cost grows with its range.
+func (x *execution) prepareScan(selectors [][]*labels.Matcher, times row.TimeRange) (query.Request, error) {
+	request := x.prepareRead(selectors, times)
+	if times.Max == row.AllTime.Max {
+		times.Max = x.now.UnixNano()
+	}
+	bounded := query.Request{Range: times}
+	if x.hasLongRange || !bounded.HasLongRange() {
+		return request, nil
+	}
+	x.hasLongRange = true
+	return request, x.ticket.AdmitRange(x.ctx, bounded)
+}
+
+// chargeWork is where an evaluation is paced and canceled. A visitor of the service must not call it.
+func (x *execution) chargeWork(valueCount int) error {
+	if x.workCount += valueCount; x.workCount < workPerTurn {
+		return nil
+	}
+	x.workCount = 0
+	x.pacer.Pause()
+	return x.pacer.Resume(x.ctx)
+}
+
+func (x *execution) addWarning(text string) {
+	if !slices.Contains(x.warnings, text) {
+		x.warnings = append(x.warnings, text)
+	}
+}
+
+// invalidError is a query.ErrInvalid without that prefix, since clients match the start of InfluxDB's messages.
+type invalidError string
+
+func (e invalidError) Error() string { return string(e) }
+func (invalidError) Unwrap() error   { return query.ErrInvalid }
+
+func newInvalidError(message string, arguments ...any) error {
+	return invalidError(fmt.Sprintf(message, arguments...))
+}
+
+func newUnsupportedError(feature string, arguments ...any) error {
+	return newInvalidError(feature+" is not supported", arguments...)
+}

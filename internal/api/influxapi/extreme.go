@@ -1,0 +1,84 @@
+package influxapi
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+// chooseSearchStep returns the width of the rollups by which pushExtreme narrows times.
+func (s *selection) chooseSearchStep(times row.TimeRange) int64 {
+	switch span := uint64(max(times.Min, min(times.Max, s.now.UnixNano())) - times.Min); {
+	case span > uint64(14*segment.Day):
+		return segment.Day
+	case span > uint64(12*segment.Hour):
+		return segment.Hour
+	}
+	return segment.TenMinutes
+}
+
+// pushExtreme computes a sole min or max without GROUP BY time, which needs the row of its reading. Rollups lack that,
+// so the shards find the first bucket with each group's extreme, and only its readings are read.
+// It returns call if a write between the two reads has changed an extreme.
+func (s *selection) pushExtreme(call *aggregateCall, times row.TimeRange) (remaining []*aggregateCall, err error) {
+	calls := []*aggregateCall{call}
+	selectors, _, err := s.selectFieldsOf(calls)
+	if err != nil {
+		return nil, err
+	}
+	request, err := s.prepareScan(selectors, s.alignToRollups(times))
+	if err != nil {
+		return nil, err
+	}
+	step := s.chooseSearchStep(times)
+	aggregation := aggregate.Aggregation{Bucketing: aggregate.Bucketing{Step: step}, Functions: shardFunctions[call.function], Grouping: s.buildGrouping()}
+	extremes, ranking := map[*group]point{}, reducer{call: call}
+	err = s.service.Aggregate(s.ctx, request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
+		owner, err := s.findGroup(series.Key)
+		best, isKnown := extremes[owner]
+		for index := range buckets {
+			candidate, _ := evaluateSummary(call.function, &buckets[index].Summary)
+			if candidate.timestamp = buckets[index].Start; !isKnown || ranking.compareRanks(candidate, best) < 0 {
+				best, isKnown = candidate, true
+			}
+		}
+		extremes[owner] = best
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	groupsByStart := map[int64][]*group{}
+	for owner, extreme := range extremes {
+		groupsByStart[extreme.timestamp] = append(groupsByStart[extreme.timestamp], owner)
+	}
+	allSelectors := s.selectors
+	defer func() { s.selectors = allSelectors }()
+	for _, start := range slices.Sorted(maps.Keys(groupsByStart)) {
+		bucket := row.TimeRange{Min: max(times.Min, start), Max: min(times.Max, aggregate.AddClamped(start, step-1))}
+		if aggregate.CheckReadingsRetained(s.loadFloors(), bucket) != nil && !s.hasPlainFields {
+			s.addWarning("the time of an extreme is that of its rollup, because its reading has expired")
+			for _, owner := range groupsByStart[start] {
+				owner.points[call.index] = []point{{timestamp: bucket.Min, value: extremes[owner].value}}
+			}
+			continue
+		}
+		for groups := range slices.Chunk(groupsByStart[start], max(1, maxSelectorCount/len(allSelectors))) {
+			s.selectors = s.selectGroups(allSelectors, groups)
+			if err := s.reduceRows(calls, func(scan *rowScan) error { return scan.readRetained(bucket) }); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for owner, extreme := range extremes {
+		if points := owner.points[call.index]; len(points) != 1 || compareValues(points[0].value, extreme.value) != 0 {
+			s.discardPoints(call)
+			return calls, nil
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,222 @@
+package influxapi
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// limitedSliceDivisor shrinks the slices of a statement with LIMIT, which probably needs only the first.
+const limitedSliceDivisor = 16
+
+var errSliceFull = errors.New("the readings exceed the size of a slice")
+
+// rowScan reads the rows of a selection in order. The service returns whole series in any order, so the rows are
+// merged in memory. If they exceed a slice, they are read again: some groups at a time, and a large group by time.
+type rowScan struct {
+	*selection
+	fields    []string
+	consume   rowConsumer
+	isLimited bool
+}
+
+// selectFields narrows the selectors to the series of one or more fields.
+func (s *selection) selectFields(fields []string) (selectorUnion, error) {
+	slices.Sort(fields) // The shards cache results by selector.
+	matcher, err := matchAny(row.FieldLabel, slices.Compact(fields))
+	return narrowSelectors(s.selectors, matcher), err
+}
+
+// selectGroups narrows selectors to the series of groups.
+func (s *selection) selectGroups(selectors selectorUnion, groups []*group) selectorUnion {
+	union := make(selectorUnion, len(groups))
+	for index, current := range groups {
+		union[index] = []*labels.Matcher{matchEqual(row.MeasurementLabel, current.labels[0])}
+		for dimension, tag := range s.dimensions {
+			union[index] = append(union[index], matchEqual(tag, current.labels[dimension+1]))
+		}
+	}
+	return intersectSelectors(selectors, union)
+}
+
+// readRetained is readRange, but fails where retention has left only rollups.
+func (r *rowScan) readRetained(times row.TimeRange) error {
+	if r.subqueries != nil {
+		return r.readRange(times)
+	}
+	if err := aggregate.CheckReadingsRetained(r.loadFloors(), times); err != nil {
+		return err
+	}
+	if err := r.readRange(times); err != nil {
+		return err
+	}
+	return aggregate.CheckReadingsRetained(r.loadFloors(), times) // The floor may have risen meanwhile.
+}
+
+// readLatest passes on the last reading of each series, and so the last row of each group.
+func (r *rowScan) readLatest(times row.TimeRange) error {
+	if len(r.fields) == 0 || len(r.selectors) == 0 {
+		return nil
+	}
+	selectors, err := r.selectFields(r.fields)
+	if err != nil {
+		return err
+	}
+	loaded := r.newBatch()
+	defer loaded.reservation.Release()
+	if err := r.visitLatest(selectors, times, loaded.newCollector(math.MaxInt)); err != nil {
+		return err
+	}
+	_, err = loaded.mergeRows(r.consume)
+	return err
+}
+
+func (r *rowScan) readRange(times row.TimeRange) error {
+	if r.subqueries != nil {
+		return r.readSubqueries(times)
+	}
+	if len(r.fields) == 0 || len(r.selectors) == 0 {
+		return nil
+	}
+	selectors, err := r.selectFields(r.fields)
+	if err != nil {
+		return err
+	}
+	if _, err = r.readSlice(selectors, times, r.chooseSliceBytes()); !errors.Is(err, errSliceFull) {
+		return err
+	}
+	lastTimestamps := map[*group]int64{}
+	err = r.visitLatest(selectors, times, func(series *query.Series, timestamps []int64, _ *codec.Column) error {
+		owner, err := r.findGroup(series.Key)
+		if last, isKnown := lastTimestamps[owner]; !isKnown || timestamps[0] > last {
+			lastTimestamps[owner] = timestamps[0]
+		}
+		return err
+	})
+	groups := slices.SortedFunc(maps.Keys(lastTimestamps), r.compareGroups)
+	for groupCount := 1; len(groups) > 0 && err == nil; {
+		groupCount = min(groupCount, len(groups), max(1, maxSelectorCount/len(selectors)))
+		narrowed := r.selectGroups(selectors, groups[:groupCount])
+		var result sliceResult
+		if groupCount == 1 {
+			result.sizeBytes, err = r.readGroup(narrowed, row.TimeRange{Min: times.Min, Max: lastTimestamps[groups[0]]})
+		} else if result, err = r.readSlice(narrowed, times, r.chooseSliceBytes()); errors.Is(err, errSliceFull) {
+			groupCount, err = groupCount/2, nil
+			continue
+		}
+		groups = groups[groupCount:]
+		groupCount = int(r.scaleSlice(int64(groupCount), result.sizeBytes))
+	}
+	return err
+}
+
+func (r *rowScan) chooseSliceBytes() int {
+	if r.isLimited {
+		return r.sliceBytes / limitedSliceDivisor
+	}
+	return r.sliceBytes
+}
+
+// scaleSlice returns the extent of the next slice, in groups or nanoseconds. It aims at half of the limit.
+func (r *rowScan) scaleSlice(extent int64, sizeBytes int) int64 {
+	factor := min(8, float64(r.chooseSliceBytes())/float64(2*sizeBytes+1))
+	return int64(max(1, min(float64(extent)*factor, math.MaxInt64/2)))
+}
+
+// readGroup reads one group in slices of time, and returns the size of all that it has loaded.
+func (r *rowScan) readGroup(selectors selectorUnion, remaining row.TimeRange) (totalBytes int, err error) {
+	times, width, limitBytes := remaining, int64(math.MaxInt64), r.chooseSliceBytes()
+	cutSlice := func(firstTimestamp int64) row.TimeRange {
+		if r.orderMask == 0 {
+			return row.TimeRange{Min: remaining.Min, Max: min(remaining.Max, aggregate.AddClamped(firstTimestamp, width-1))}
+		}
+		return row.TimeRange{Min: max(remaining.Min, aggregate.AddClamped(remaining.Max, 1-width)), Max: remaining.Max}
+	}
+	for {
+		result, err := r.readSlice(selectors, times, limitBytes)
+		totalBytes += result.sizeBytes
+		limitBytes = r.chooseSliceBytes()
+		switch {
+		case errors.Is(err, errSliceFull):
+			width = max(1, int64(uint64(result.times.Max-result.times.Min)/4))
+			narrowed := cutSlice(result.times.Min)
+			if narrowed == times { // The readings of one timestamp are bounded only by the memory of a query.
+				limitBytes = math.MaxInt
+			}
+			times = narrowed
+			continue
+		case err != nil || result.isComplete || times == remaining:
+			return totalBytes, err
+		case r.orderMask == 0:
+			remaining.Min = times.Max + 1
+		default:
+			remaining.Max = times.Min - 1
+		}
+		width = r.scaleSlice(width, result.sizeBytes)
+		times = cutSlice(remaining.Min)
+	}
+}
+
+type sliceResult struct {
+	sizeBytes  int
+	times      row.TimeRange // Of the readings that were loaded.
+	isComplete bool          // See mergeRows.
+}
+
+// readSlice passes on all rows of selectors within times, or returns errSliceFull and passes on none.
+func (r *rowScan) readSlice(selectors selectorUnion, times row.TimeRange, limitBytes int) (result sliceResult, err error) {
+	request, err := r.prepareScan(selectors, times)
+	if err != nil {
+		return result, err
+	}
+	loaded := r.newBatch()
+	defer loaded.reservation.Release()
+	err = r.service.Readings(r.ctx, request, loaded.newCollector(limitBytes))
+	result.sizeBytes, result.times = loaded.sizeBytes, loaded.findTimeRange()
+	if err != nil {
+		return result, err
+	}
+	if r.orderMask != 0 {
+		loaded.reverseColumns()
+	}
+	result.isComplete, err = loaded.mergeRows(r.consume)
+	return result, err
+}
+
+// newCollector returns a visitor that adds readings to the batch. It returns errSliceFull once they exceed limitBytes.
+func (b *batch) newCollector(limitBytes int) query.ReadingsVisitor {
+	sources := map[string]*source{}
+	var current *column
+	ordinal := 0
+	return func(series *query.Series, timestamps []int64, values *codec.Column) (err error) {
+		addedBytes := len(timestamps) * readingBytes
+		if series.Ordinal != ordinal {
+			ordinal = series.Ordinal
+			owner := sources[string(series.Key)]
+			if owner == nil {
+				if owner, err = b.addSource(series.Key); err != nil {
+					return err
+				}
+				sources[owner.key] = owner
+			}
+			owner.columns = append(owner.columns, column{slot: b.fieldSlots[string(series.Name)]})
+			current = &owner.columns[len(owner.columns)-1]
+			addedBytes += columnBytes
+		}
+		textBytes := len(current.values.Text)
+		current.timestamps = append(current.timestamps, timestamps...)
+		current.values.AppendRange(values, 0, len(timestamps))
+		if err = b.reserveBytes(addedBytes + 2*(len(current.values.Text)-textBytes)); err == nil && b.sizeBytes > limitBytes {
+			return errSliceFull
+		}
+		return err
+	}
+}

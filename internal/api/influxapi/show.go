@@ -1,0 +1,270 @@
+package influxapi
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/influxdata/influxql"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+const defaultRetentionPolicy = "autogen"
+
+var (
+	kindNames  = [...]string{kindFloat: "float", kindInteger: "integer", kindUnsigned: "unsigned", kindBoolean: "boolean", kindString: "string"}
+	keyEscaper = strings.NewReplacer(",", `\,`, " ", `\ `, "=", `\=`)
+	// nameEscaper is for the measurement of a series key.
+	nameEscaper = strings.NewReplacer(",", `\,`, " ", `\ `)
+)
+
+// listing is a SHOW statement.
+type listing struct {
+	*execution
+	writer        *Writer
+	limit, offset int // Of the rows of each series.
+	selectors     selectorUnion
+	times         row.TimeRange
+}
+
+func (x *execution) executeShow(statement influxql.Statement, writer *Writer) error {
+	l := &listing{execution: x, writer: writer, times: row.AllTime}
+	var run func() error
+	var database string
+	var sources influxql.Sources
+	var condition influxql.Expr
+	var sortFields influxql.SortFields
+	switch s := statement.(type) {
+	case *influxql.ShowDatabasesStatement:
+		return l.showDatabases()
+	case *influxql.ShowRetentionPoliciesStatement:
+		database, run = s.Database, l.showRetentionPolicies
+	case *influxql.ShowMeasurementsStatement:
+		database, condition, sortFields, l.limit, l.offset, run = s.Database, s.Condition, s.SortFields, s.Limit, s.Offset, l.showMeasurements
+		if s.Source != nil {
+			sources = influxql.Sources{s.Source}
+		}
+	case *influxql.ShowSeriesStatement:
+		database, sources, condition, sortFields, l.limit, l.offset, run = s.Database, s.Sources, s.Condition, s.SortFields, s.Limit, s.Offset, l.showSeries
+	case *influxql.ShowFieldKeysStatement:
+		database, sources, sortFields, l.limit, l.offset = s.Database, s.Sources, s.SortFields, s.Limit, s.Offset
+		run = func() error { return l.showByMeasurement([]string{"fieldKey", "fieldType"}, l.listFieldKeys) }
+	case *influxql.ShowTagKeysStatement:
+		if s.SLimit != 0 || s.SOffset != 0 {
+			return newUnsupportedError("SLIMIT or SOFFSET in SHOW TAG KEYS")
+		}
+		database, sources, condition, sortFields, l.limit, l.offset = s.Database, s.Sources, s.Condition, s.SortFields, s.Limit, s.Offset
+		run = func() error {
+			return l.showByMeasurement([]string{"tagKey"}, func(selectors selectorUnion) ([]string, error) { return l.listTagKeys(selectors, l.times) })
+		}
+	case *influxql.ShowTagValuesStatement:
+		database, sources, condition, sortFields, l.limit, l.offset = s.Database, s.Sources, s.Condition, s.SortFields, s.Limit, s.Offset
+		run = func() error {
+			return l.showByMeasurement([]string{"key", "value"}, func(selectors selectorUnion) ([]string, error) { return l.listTagValues(s, selectors) })
+		}
+	default:
+		return newUnsupportedError("the statement %s", nameStatement(statement))
+	}
+	if len(sortFields) > 0 {
+		return newUnsupportedError("ORDER BY in %s", nameStatement(statement))
+	}
+	if err := l.compileFilter(database, sources, condition); err != nil || len(l.selectors) == 0 {
+		return err
+	}
+	return run()
+}
+
+// nameStatement returns the leading keywords of statement. The rest may hold a password.
+func nameStatement(statement influxql.Statement) string {
+	words := strings.Fields(statement.String())
+	end := slices.IndexFunc(words, func(word string) bool {
+		return influxql.Lookup(word) == influxql.IDENT || slices.Contains([]string{"FROM", "WHERE", "ON", "WITH", "FOR", "SELECT", "ORDER"}, word)
+	})
+	if end > 0 {
+		words = words[:end]
+	}
+	return strings.Join(words, " ")
+}
+
+func (l *listing) compileFilter(database string, sources influxql.Sources, condition influxql.Expr) (err error) {
+	if len(sources) == 0 {
+		sources = influxql.Sources{&influxql.Measurement{}}
+	}
+	measurements, err := l.convertMeasurements(sources, database, true)
+	if err != nil {
+		return err
+	}
+	if condition, l.times, err = splitCondition(condition, &influxql.NowValuer{Now: l.now}); err != nil {
+		return err
+	}
+	influxql.WalkFunc(condition, func(node influxql.Node) {
+		if reference, isReference := node.(*influxql.VarRef); isReference && reference.Val == "_name" {
+			*reference = influxql.VarRef{Val: row.MeasurementLabel, Type: influxql.Tag}
+		}
+	})
+	if err = l.markTags(condition, measurements); err != nil {
+		return err
+	}
+	selectors, isExact, err := convertCondition(condition, maxSelectorCount/len(measurements))
+	if err == nil && !isExact {
+		return newUnsupportedError("SHOW with a condition other than up to %d alternatives of tag comparisons and time", maxSelectorCount)
+	}
+	l.selectors = intersectSelectors(measurements, selectors)
+	return err
+}
+
+// writeSeries writes texts as rows of len(columns) cells, within LIMIT and OFFSET.
+func (l *listing) writeSeries(name string, columns, texts []string) error {
+	rowCount := len(texts)/len(columns) - l.offset
+	if l.limit > 0 {
+		rowCount = min(rowCount, l.limit)
+	}
+	if rowCount <= 0 {
+		return nil
+	}
+	err := l.writer.beginSeries(&seriesHeader{name: name, columns: columns})
+	cells := make([]value, len(columns))
+	for rowIndex := l.offset; rowIndex < l.offset+rowCount && err == nil; rowIndex++ {
+		for index := range cells {
+			cells[index] = makeString(texts[rowIndex*len(cells)+index])
+		}
+		err = cmp.Or(l.writer.writeRow(0, cells), l.chargeWork(len(cells)))
+	}
+	return err
+}
+
+func (l *listing) showDatabases() error {
+	buckets, err := l.listLabelValues(selectorUnion{{hasMeasurement}}, l.times, row.BucketLabel)
+	if err != nil {
+		return err
+	}
+	measurements, err := l.listLabelValues(selectorUnion{{hasMeasurement, matchEqual(row.BucketLabel, "")}}, l.times, row.MeasurementLabel)
+	if err != nil {
+		return err
+	}
+	if len(measurements) > 0 {
+		buckets = append(buckets, row.DefaultBucket)
+	}
+	for index, bucket := range buckets {
+		buckets[index], _, _ = strings.Cut(bucket, "/")
+	}
+	slices.Sort(buckets)
+	return l.writeSeries("databases", []string{"name"}, slices.Compact(buckets))
+}
+
+func (l *listing) showRetentionPolicies() error {
+	buckets, err := l.listLabelValues(l.selectors, l.times, row.BucketLabel)
+	if err != nil {
+		return err
+	}
+	policies := []string{defaultRetentionPolicy}
+	for _, bucket := range buckets {
+		if _, policy, _ := strings.Cut(bucket, "/"); policy != "" && policy != defaultRetentionPolicy {
+			policies = append(policies, policy)
+		}
+	}
+	err = l.writer.beginSeries(&seriesHeader{columns: []string{"name", "duration", "shardGroupDuration", "replicaN", "default"}})
+	period := makeString(l.retention.ReadingsPeriod().String())
+	for index := 0; index < len(policies) && err == nil; index++ {
+		// Clients parse the two cells that have no meaning here, so those hold InfluxDB's defaults.
+		err = l.writer.writeRow(0, []value{makeString(policies[index]), period, makeString("168h0m0s"), makeInteger(1), makeBoolean(index == 0)})
+	}
+	return err
+}
+
+func (l *listing) showMeasurements() error {
+	names, err := l.listLabelValues(l.selectors, l.times, row.MeasurementLabel)
+	if err != nil {
+		return err
+	}
+	return l.writeSeries("measurements", []string{"name"}, names)
+}
+
+// showByMeasurement writes one series for each measurement, with the cells that listCells returns.
+func (l *listing) showByMeasurement(columns []string, listCells func(selectorUnion) ([]string, error)) (err error) {
+	var names []string
+	for _, selector := range l.selectors {
+		name := selector[1] // See convertMeasurements.
+		if name == hasMeasurement {
+			if names, err = l.listLabelValues(l.selectors, l.times, row.MeasurementLabel); err != nil {
+				return err
+			}
+			break
+		}
+		names = append(names, name.Value)
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		cells, err := listCells(narrowSelectors(l.selectors, matchEqual(row.MeasurementLabel, name)))
+		if err == nil {
+			err = l.writeSeries(name, columns, cells)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *listing) listFieldKeys(selectors selectorUnion) (cells []string, err error) {
+	kinds, err := l.listFieldKinds(selectors)
+	for _, name := range slices.Sorted(maps.Keys(kinds)) {
+		cells = append(cells, name, kindNames[kinds[name]])
+	}
+	return cells, err
+}
+
+func (l *listing) listTagValues(statement *influxql.ShowTagValuesStatement, selectors selectorUnion) (cells []string, err error) {
+	var keys []string
+	switch literal := statement.TagKeyExpr.(type) {
+	case *influxql.ListLiteral:
+		keys = slices.Compact(slices.Sorted(slices.Values(literal.Vals)))
+	case *influxql.RegexLiteral:
+		keys, err = l.listTagKeys(selectors, l.times)
+		keys = slices.DeleteFunc(keys, func(key string) bool { return literal.Val.MatchString(key) != (statement.Op == influxql.EQREGEX) })
+	case *influxql.StringLiteral:
+		keys = []string{literal.Val}
+		if statement.Op == influxql.NEQ {
+			keys, err = l.listTagKeys(selectors, l.times)
+			keys = slices.DeleteFunc(keys, func(key string) bool { return key == literal.Val })
+		}
+	}
+	keys = slices.DeleteFunc(keys, isReservedLabel)
+	for index := 0; index < len(keys) && err == nil; index++ {
+		var texts []string
+		texts, err = l.listLabelValues(selectors, l.times, keys[index])
+		sizeBytes := 0
+		for _, text := range texts {
+			cells = append(cells, keys[index], text)
+			sizeBytes += entryBytes + len(text)
+		}
+		err = cmp.Or(err, l.memory.Grow(sizeBytes))
+	}
+	return cells, err
+}
+
+func (l *listing) showSeries() error {
+	keys := map[string]struct{}{}
+	var previousKey string
+	err := l.service.Series(l.ctx, l.prepareRead(l.selectors, l.times), func(series *query.Series) error {
+		if previousKey == string(series.Key) {
+			return nil
+		}
+		previousKey = string(series.Key)
+		key := nameEscaper.Replace(string(row.FindLabel(series.Key, row.MeasurementLabel)))
+		for name, text, rest, ok := row.CutLabel(series.Key); ok; name, text, rest, ok = row.CutLabel(rest) {
+			if !isReservedLabel(string(name)) {
+				key += "," + keyEscaper.Replace(string(name)) + "=" + keyEscaper.Replace(string(text))
+			}
+		}
+		keys[key] = struct{}{}
+		return l.memory.Grow(entryBytes + len(key))
+	})
+	if err != nil {
+		return err
+	}
+	return l.writeSeries("", []string{"key"}, slices.Sorted(maps.Keys(keys)))
+}
