@@ -57,7 +57,8 @@ func (w *Writer) beginJSONSeries(header *seriesHeader) {
 	default:
 		w.buffer = append(w.buffer, "]},"...)
 	}
-	prefix := append(w.prefix[:0], '{')
+	prefix := w.prefix[:0]
+	prefix = append(prefix, '{')
 	if header.name != "" {
 		prefix = append(appendJSONString(append(prefix, `"name":`...), header.name), ',')
 	}
