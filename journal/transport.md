@@ -52,3 +52,20 @@ connection and the queued frames. Calls use 15 s on the caller's side only, beca
 
 [small-machines.md](small-machines.md#an-empty-cluster-at-three-times-the-load) has the measurements. The transport decides by a sample, not by a flag from the replicas: a large batch in a steady state often has a few rows with names,
 and compressing all of it would gain little.
+
+### Small rows
+
+Frames of `narrow` shrink by 3.8, so they passed the sample's threshold of 2 at all times. That took 200 of 1,830 ns per reading on loopback, where sending the extra bytes takes about 15.
+Now a factor of 5 is compressed always, which covers rows with names, and a factor of 2 only while the link is congested. On an idle network `narrow` therefore sends 3.8 times the bytes that it did.
+
+`narrow` at 0.34 M/s, with all traffic of three nodes and the generator behind one token bucket of 150 Mbit/s, one run each. Uncompressed, it needs about 250.
+
+| Rule for a factor of 2 to 5 | Write p99 | On plain loopback at 1 M/s |
+|---|---|---|
+| Always | 51 ms | S2 takes 200 ns |
+| While 64 KiB are unsent in the socket | 10 s, and failed batches | No S2 |
+| Also if the smoothed round trip is 5 ms above the least, and then for 4,096 frames | 64 ms | 170 ns: nearly always on |
+| **The same with 8 ms and 16 frames** | 87 ms; 1.1 s in the second second of the empty cluster | Under 3 ns |
+
+- **Wrong guess:** that a slow link leaves unsent bytes in the socket. A frame of 25 ms fits in the congestion window, so the queue forms in the network.
+- Delayed acknowledgments and pauses of the peer raise the smoothed round trip on loopback too: its median is 2.5 ms, and its p99 19. So one finding may not decide for long.
