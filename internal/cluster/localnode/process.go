@@ -44,10 +44,5 @@ func (p *Process) SetEngine(replicas *engine.Engine) { p.engine.Store(replicas) 
 func (p *Process) HashSeeds() uint64 { return xxh3.HashString(strings.Join(p.Seeds, ",")) }
 
 func (p *Process) FindReplicaStatus(shard topology.ShardID) (replica.Status, bool) {
-	for _, status := range p.Engine().Status() {
-		if status.Shard == shard {
-			return status, true
-		}
-	}
-	return replica.Status{}, false
+	return p.Engine().FindStatus(shard)
 }

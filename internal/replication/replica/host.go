@@ -241,14 +241,27 @@ func (h *Host) IsIdle() bool {
 func (h *Host) Status() []Status {
 	statuses := make([]Status, len(h.sortedGroups))
 	for i, g := range h.sortedGroups {
-		statuses[i] = g.status()
-		statuses[i].IsNearSeriesLimit = h.seriesMemory.isNearSeriesLimit(g)
-		statuses[i].IsAtDiskReserve = g.isAtDiskReserve()
-		if running := g.transfer.download; running != nil {
-			statuses[i].DownloadedBytes = running.receivedBytes
-		}
+		statuses[i] = h.describeGroup(g)
 	}
 	return statuses
+}
+
+// FindStatus returns the state of the local replica of shard, if there is one.
+func (h *Host) FindStatus(shard topology.ShardID) (Status, bool) {
+	if g := h.groups.find(shard); g != nil {
+		return h.describeGroup(g), true
+	}
+	return Status{}, false
+}
+
+func (h *Host) describeGroup(g *group) Status {
+	status := g.status()
+	status.IsNearSeriesLimit = h.seriesMemory.isNearSeriesLimit(g)
+	status.IsAtDiskReserve = g.isAtDiskReserve()
+	if running := g.transfer.download; running != nil {
+		status.DownloadedBytes = running.receivedBytes
+	}
+	return status
 }
 
 // Interrupt ends merges and downloads early, and gives every waiting write and read its result.

@@ -96,6 +96,12 @@ func (e *Engine) Status() (statuses []replica.Status) {
 	return statuses
 }
 
+// FindStatus returns the state of the local replica of shard, if there is one.
+func (e *Engine) FindStatus(shard topology.ShardID) (status replica.Status, isFound bool) {
+	e.update(func() { status, isFound = e.host.FindStatus(shard) })
+	return status, isFound
+}
+
 // SetPlacement replaces the placement, which the caller must not modify afterwards.
 // Leadership of a shard moves to the first node in its list.
 func (e *Engine) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
