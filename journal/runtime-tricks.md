@@ -37,3 +37,25 @@ A count that follows the load would gain about 5 to 10% on a lightly loaded node
 ## Wrong guess
 
 That the template kernel was safe, since it had taken 40% off the parser on its first machine. The parser is a tenth of the total.
+
+## Against the standard library
+
+Three builds ran in turn, with three nodes at `GOMAXPROCS=4` and the generator on five shared vCPUs of a busy machine. The figures are nanoseconds per reading in a kernel profile of 15 s, without the first touch of the heap.
+The standard library's build has runtime timers and no polling interval, and still writes frames directly.
+
+| | `poller` and `runqueue` | `poller` alone | Standard library |
+|---|---|---|---|
+| `fleet`, 1,000 dashboards | 381, 405, 387 | 392, 415, 418 | 368, 395, 421 |
+| Of that, scheduler and poller | 19, 24, 18 | 29, 33, 34 | 23, 26, 28 |
+| `tidy`, 1,000 dashboards | 190, 204 | 272, 242 | 221, 204 |
+| The same by `bench`, M readings per CPU second | 5.0, 4.6 | 3.2, 3.5 | 4.0, 4.3 |
+| `narrow`, 200 dashboards | 1,626, 1,686 | | 1,982, 1,816 |
+| The turbine panel's p99 on `tidy`, ms | 12, 13 | 15, 17 | 6, 5 |
+
+Both stay. Together they gain nothing clear on `fleet`, whose answers dominate, and 6 to 20% where requests are small. They cost the panels about 7 ms.
+`poller` without `runqueue` is the worst of the three, and is what a newer Go release builds. So a test now fails with such a release, and the server logs a warning.
+If `runqueue` cannot be ported, delete both.
+
+No public interface has the effect of `runqueue`. Every way to make a goroutine runnable, `runtime.Gosched` included, wakes an idle thread unless one is spinning. The exception is a coroutine switch, which [event-loop.md](event-loop.md) rejects.
+
+`publish` stays too. With the stores of `sync/atomic`, defining 170,000 one-field sources takes 717, 706 and 643 ns each instead of 598, 558 and 515. Apply on `narrow` takes 110 and 102 ns instead of 101 and 91, in runs whose parser was a tenth faster.
