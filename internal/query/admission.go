@@ -89,13 +89,6 @@ func (t *Ticket) Release() {
 	t.slot.Release()
 }
 
-// HasWaitingWork reports whether a write or a query is waiting for a core.
-func (s *Service) HasWaitingWork() bool {
-	_, writeCount := s.config.Queue.Cores.CountSlots(admission.LiveWrite)
-	_, queryCount := s.config.Queue.Cores.CountSlots(admission.Dashboard)
-	return writeCount+queryCount > 0
-}
-
 // Reservation accounts for a result that the caller of a Service retains. It is safe for concurrent use.
 type Reservation struct {
 	mutex       sync.Mutex
