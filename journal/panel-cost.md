@@ -109,7 +109,7 @@ A farm's 4 MB, on one core:
 | zstd, fastest | 520 | 18.2 |
 
 That is 1.8 ms per MB, three to four times the cost of sending the plain bytes on loopback, and Go's client asks for gzip by default. So only remote clients get it, and only while no work waits for a core.
-zstd gains too little to offer both. The benchmark's client accepts no encoding, so no published figure includes it. A deflate writer that knows the layout might cost as little as sending; it was not built.
+zstd gains too little to offer both. The benchmark's client accepts no encoding, so no published figure includes it. A deflate writer that knows the layout [was built later](cheap-compression.md).
 
 ## A late first byte
 
