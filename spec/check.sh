@@ -1,11 +1,11 @@
 #!/bin/sh
 # Checks a model exhaustively, and prints the counterexample if there is one.
-# The first argument is the model: log, membership, restart, tokens or split. Each other
+# The first argument is the model: log, membership, restart, tokens, split or tiering. Each other
 # one is a preprocessor definition, such as MAX_TERM=3 or TRUST_OLD_DISK.
 # MEMORY_MB limits the search (default 4000). PAN_OPTIONS=-m200 finds a short
 # counterexample. Needs spin and gcc.
 set -eu
-model=${1:?usage: check.sh log|membership|restart|tokens|split [DEFINITION]...}.pml
+model=${1:?usage: check.sh log|membership|restart|tokens|split|tiering [DEFINITION]...}.pml
 shift
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT

@@ -160,7 +160,7 @@ func (s *simulation) checkSnapshot(n *node, plan readPlan, result replica.ReadRe
 		case errors.Is(err, store.ErrCorruption) && n.hasLostData:
 			s.counts["read refused for corruption"]++
 			return err
-		case errors.Is(err, store.ErrObject) && s.objects.hasFault(s.now):
+		case err != nil && s.mayFailRead(n, plan, err):
 			s.counts["read refused for an object"]++
 			return err
 		case errors.Is(err, errInjected), errors.Is(err, fs.ErrClosed) && plan.isDropped:

@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"io"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +30,7 @@ const (
 type objectStore struct {
 	bucket   objectstoretest.Bucket
 	settings tiering.Settings // Its Location is empty until the operator has turned tiering on.
+	grace    time.Duration
 	// maxSegmentBytes is that of store.SharedOptions. Small values give full segments.
 	maxSegmentBytes int64
 	// downUntil is the end of an outage, for the node downNode, or for all if that is nil.
@@ -46,6 +49,7 @@ func RunWithTiering(seed uint64, trace io.Writer) (Counts, error) {
 	s := newSimulation(seed, trace)
 	s.objects = newObjectStore()
 	s.objects.maxSegmentBytes = pick[int64](s, 0, 8<<10, 32<<10)
+	s.objects.grace = pick(s, time.Millisecond, 2*time.Second, time.Hour)
 	s.schedule(s.delay(pick(s, time.Second, faultDuration/2)), func() { s.enableTiering(pick(s, 0, 0, 2*time.Second)) })
 	s.repeat(pick(s, 300*time.Millisecond, 2*time.Second), s.forceRandomUpload)
 	s.repeat(pick(s, time.Second, 5*time.Second), s.injectObjectFault)
@@ -53,7 +57,7 @@ func RunWithTiering(seed uint64, trace io.Writer) (Counts, error) {
 }
 
 func newObjectStore() *objectStore {
-	objects := &objectStore{readCounts: map[topology.NodeID]int{}}
+	objects := &objectStore{grace: time.Hour, readCounts: map[topology.NodeID]int{}}
 	objects.bucket.Set(tiering.LocateMarker(objectLocation, clusterID), []byte(clusterID))
 	return objects
 }
@@ -61,7 +65,7 @@ func newObjectStore() *objectStore {
 // enableTiering takes effect on each node once that refreshes its view.
 func (s *simulation) enableTiering(after time.Duration) {
 	s.record("tiering enabled", after)
-	s.objects.settings = tiering.Settings{Location: objectLocation, After: after}
+	s.objects.settings = tiering.Settings{Location: objectLocation, After: after, Grace: s.objects.grace}
 }
 
 // addObjectOptions connects a new process to the object store, if the run has one.
@@ -99,6 +103,9 @@ func (p *process) checkObjectRequest(_ context.Context, operation objectstoretes
 	if isDown || objects.errorRate > 0 && s.chance(objects.errorRate) {
 		s.counts["object request failed: "+string(operation)]++
 		return errInjected
+	}
+	if operation == objectstoretest.OperationRemove && !strings.HasSuffix(url, ".list") {
+		s.checkRemoval(p.node, url)
 	}
 	if objects.damageRate > 0 && len(data) > 0 && s.chance(objects.damageRate) {
 		s.counts["object bytes changed: "+string(operation)]++
@@ -168,6 +175,39 @@ func (model *shardModel) observeListing(listing *segment.Listing, index topology
 		s.counts["overlapping objects"]++
 	}
 	model.listedRanges = model.listedRanges.Add(listing.Range())
+}
+
+// listObjects returns the listings that later committed ones have not replaced.
+func (model *shardModel) listObjects() (listings []*segment.Listing) {
+	var covered segment.TimeSet
+	for _, entry := range slices.Backward(model.entries) {
+		if entry.Kind != consensus.EntryCommand {
+			continue
+		}
+		if listing := store.ParseListing(entry.Data[replica.RequestIDBytes:]); listing != nil && !covered.Covers(listing.Range()) {
+			listings, covered = append(listings, listing), covered.Add(listing.Range())
+		}
+	}
+	return listings
+}
+
+// checkRemoval requires that no shard's committed list has the object.
+func (s *simulation) checkRemoval(n *node, url string) {
+	s.record("object removed", n.id, url)
+	for _, model := range s.shards {
+		if slices.ContainsFunc(model.listObjects(), func(listing *segment.Listing) bool { return strings.HasPrefix(url, listing.URL) }) {
+			s.fail("node %d has removed %s, which the list of shard %d has", n.id, url, model.shard)
+		}
+	}
+}
+
+// mayFailRead reports whether a read may fail with err for lack of an object. Only a replica that has been away, or an old snapshot,
+// can have the stub of a removed one.
+func (s *simulation) mayFailRead(n *node, plan readPlan, err error) bool {
+	status, _ := n.findStatus(plan.model.shard)
+	isStale := s.counts["object removed"] > 0 && (plan.holdTime > 0 || slices.ContainsFunc(s.nodes, func(other *node) bool { return other.hasLostData }) ||
+		!plan.model.membership.Contains(status.ID))
+	return errors.Is(err, store.ErrObject) && s.objects.hasFault(s.now) || errors.Is(err, segment.ErrObjectLost) && isStale
 }
 
 // describeTiering returns the state of the node's replica of shard, and its backlog through limit.

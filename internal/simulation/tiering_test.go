@@ -10,7 +10,7 @@ var tieringSeedCount = flag.Uint64("tiering-seeds", 200, "number of seeds to sim
 
 func TestTieringUnderFaults(t *testing.T) {
 	runSeeds(t, RunWithTiering, *tieringSeedCount, []string{
-		"listing applied", "object exchanged", "overlapping objects", "object read", "read refused for an object", "derived rollups copied",
+		"listing applied", "object removed", "object exchanged", "overlapping objects", "object read", "read refused for an object", "derived rollups copied",
 		"object request failed: put", "object request failed: put reply", "object bytes changed: put", "object bytes changed: read",
 		"empty disk", "forced recovery", "replica moved", "final rollups received", "repair",
 	})

@@ -60,7 +60,7 @@ func HasImpreciseSum(summary *rollup.Summary) bool {
 // floor, and then a record for each reading. Terminators are included unless rollup.FieldIntegrals is omitted.
 func (e *Evaluator) visitFinestRecords(times row.TimeRange, omitted rollup.Fields, visit func(*rollup.Record)) error {
 	if e.nestedReader == nil {
-		e.nestedReader = e.snapshot.NewReader()
+		e.nestedReader = e.reader.NewSibling()
 	}
 	selection := catalog.Selection{Source: e.source, Fields: []row.FieldIndex{e.field}}
 	var single rollup.Record

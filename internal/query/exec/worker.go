@@ -177,6 +177,15 @@ func (w *worker) writeOutput(unfinished bool, write func() error) error {
 	return w.pacer.Resume(w.ctx)
 }
 
+// waitForObject waits outside the worker's slice. Other workers take the query's next shards meanwhile.
+func (w *worker) waitForObject(wait func()) error {
+	w.pacer.Pause()
+	w.startPinWatch()
+	w.startHelpers(w.ctx, w.buffers.SizeBytes)
+	wait()
+	return w.pacer.Resume(w.ctx)
+}
+
 // charge accounts for work that was done. It is where a query is canceled, paced and parallelized.
 func (w *worker) charge(cost int) error {
 	w.cost += cost
@@ -229,6 +238,9 @@ func (w *worker) processShard(task *shardTask) error {
 	w.snapshot = task.snapshot
 	w.catalog = task.snapshot.Catalog()
 	w.reader = w.snapshot.NewReader()
+	if w.snapshot.HasStubs() {
+		w.reader.SetObjectAccess(store.ObjectAccess{Context: w.ctx, Block: w.waitForObject})
+	}
 	if w.plan.Operation >= plan.OperationLabelNames {
 		return w.listLabels()
 	}

@@ -51,10 +51,16 @@ func RecoverPanic(err *error) {
 // damagePrefix starts the message of a read that has met damage. It is part of the protocol between nodes.
 const damagePrefix = "damaged replica of shard %d:"
 
-// ReportDamagedShard names shard in err if that reports damage or an unreadable file.
+// objectPrefix replaces it for a failure to read tiered data. Another replica may have a local copy, or reach the object store.
+const objectPrefix = "shard %d has tiered data:"
+
+// ReportDamagedShard names shard in err if that reports damage, or an unreadable file or object.
 func ReportDamagedShard(shard topology.ShardID, err error) error {
 	if errors.Is(err, store.ErrCorruption) || errors.Is(err, segment.ErrRead) {
 		return fmt.Errorf(damagePrefix+" %w", shard, err)
+	}
+	if errors.Is(err, store.ErrObject) {
+		return fmt.Errorf(objectPrefix+" %w", shard, err)
 	}
 	return err
 }
@@ -62,5 +68,8 @@ func ReportDamagedShard(shard topology.ShardID, err error) error {
 // FindDamagedShard returns the shard that ReportDamagedShard has named in err, on any node.
 func FindDamagedShard(err error) (shard topology.ShardID, isFound bool) {
 	_, scanErr := fmt.Sscanf(err.Error(), damagePrefix, &shard)
+	if scanErr != nil {
+		_, scanErr = fmt.Sscanf(err.Error(), objectPrefix, &shard)
+	}
 	return shard, scanErr == nil
 }

@@ -3,10 +3,12 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/tiering"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
 const (
@@ -70,7 +72,7 @@ func (t *tieringScheduler) startJob(g *group) {
 		Random: [2]uint64{t.options.Random.Uint64(), t.options.Random.Uint64()},
 	}
 	if g.core.IsReady() && t.options.Format.Allows(topology.Format6) {
-		request.Term = g.core.Term()
+		request.Term, request.ListMemberStubs = g.core.Term(), t.prepareMemberCalls(g)
 		request.HasPendingListing = state.proposedTerm == request.Term && state.proposedIndex > g.core.Applied() || g.store.HasUnflushedListing()
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
@@ -95,6 +97,37 @@ func (t *tieringScheduler) startJob(g *group) {
 			t.startJobs()
 		}
 	})
+}
+
+// prepareMemberCalls returns tiering.Request.ListMemberStubs for the present members. One that joins later receives only their stubs.
+func (t *tieringScheduler) prepareMemberCalls(g *group) func(context.Context) (tiering.Stubs, bool) {
+	peers, epoch := g.listPeers(), consensus.EpochOf(g.core.Term())
+	return func(ctx context.Context) (_ tiering.Stubs, isComplete bool) {
+		stubs := tiering.Stubs{DurableIndex: math.MaxUint64}
+		ctx, cancel := context.WithTimeout(ctx, firstRepairTimeout)
+		defer cancel()
+		for _, peer := range peers {
+			reply, err := t.env.Call(ctx, peer.Node(), encodeCall(callListStubs, g.shard))
+			decoder := wire.NewDecoder(reply)
+			isMember := topology.ReplicaID(decoder.Uvarint()) == peer && consensus.EpochOf(topology.Term(decoder.Uvarint())) == epoch
+			stubs.DurableIndex = min(stubs.DurableIndex, topology.LogIndex(decoder.Uvarint()))
+			for decoder.Len() > 0 {
+				stubs.URLHashes = append(stubs.URLHashes, decoder.Uvarint())
+			}
+			if err != nil || !isMember || decoder.Err() != nil {
+				return tiering.Stubs{}, false
+			}
+		}
+		return stubs, true
+	}
+}
+
+func (g *group) prepareListStubs() Reply {
+	header := wire.AppendUvarints(nil, uint64(g.core.ID()), uint64(g.core.Term()))
+	return func(context.Context) ([]byte, error) {
+		stubs := g.store.ListStubs()
+		return wire.AppendUvarints(binary.AppendUvarint(header, uint64(stubs.DurableIndex)), stubs.URLHashes...), nil
+	}
 }
 
 // proposeListing logs a listing that was planned in term. Only this leader's jobs change the list during that term, and they run one

@@ -179,6 +179,9 @@ func (r *segmentReceiver) startRepair(g *group) {
 	}
 	damaged := g.store.DamagedRanges()
 	timestamp, lacksRollups := g.store.FindMissingRollups()
+	if !lacksRollups {
+		timestamp, lacksRollups = g.store.FindStubRollups()
+	}
 	if len(damaged) == 0 && !lacksRollups {
 		r.startMarkerRepair(g)
 		return

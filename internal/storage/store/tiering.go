@@ -96,6 +96,25 @@ func (s *Store) DescribeTiering(limit topology.LogIndex) (_ tiering.Status, back
 	return s.tiering.Describe(current), s.tiering.FindBacklogIndex(current, limit)
 }
 
+// ListStubs is tiering.Worker.ListStubs for the current files.
+func (s *Store) ListStubs() tiering.Stubs {
+	s.mutex.Lock()
+	current := s.versions.Current()
+	s.mutex.Unlock()
+	return s.tiering.ListStubs(current)
+}
+
+// FindStubRollups returns the first timestamp whose final rollups the fetched stub waits for. A peer's file for it saves their
+// computation from the replaced object, which may be gone.
+func (s *Store) FindStubRollups() (timestamp int64, isNeeded bool) {
+	stub := s.tiering.FetchedStub()
+	if stub == nil {
+		return 0, false
+	}
+	timestamp = s.FinalFloor()
+	return timestamp, timestamp < stub.FinalFloor()
+}
+
 func (s *Store) initializeTiering() {
 	m := &s.maintenance
 	s.tiering.Node, s.tiering.Runner, s.tiering.Now = &s.shared.tiering, &m.runner, s.shared.options.Now
@@ -141,6 +160,9 @@ func (m *maintenance) planStubInstall(current *manifest.Version) func(context.Co
 		return nil
 	}
 }
+
+// HasStubs reports whether a read of the snapshot may need an object.
+func (s *Snapshot) HasStubs() bool { return s.state.Version.Objects.HasStubs }
 
 // SetObjectAccess lets the reader wait for the object store. Without it, a read that needs an object fails with an ErrObject.
 func (r *Reader) SetObjectAccess(access ObjectAccess) { r.layers.SetObjectAccess(access) }

@@ -1,4 +1,4 @@
-// Package s3 presents a prefix in S3-compatible storage as the file system of a backup.
+// Package s3 presents a prefix in S3-compatible storage as the file system of a backup, and reads ranges of objects for tiering.
 package s3
 
 import (
@@ -21,6 +21,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 )
 
 const (
@@ -58,6 +59,7 @@ type FS struct {
 	throttling  *throttlingRetrier
 	unknown     *unknownCounter
 	listTimeout time.Duration
+	encryption  encrypt.ServerSide
 }
 
 // New makes no request. The end of ctx releases the connections.
@@ -84,6 +86,7 @@ func newFS(ctx context.Context, config Config, keys *credentials.Credentials) (*
 	if err != nil {
 		return nil, err
 	}
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // A query makes many requests at once.
 	unknown := &unknownCounter{transport: responseBuffer{transport}}
 	throttling := &throttlingRetrier{transport: unknown}
 	client, err := minio.New(endpoint.Host, &minio.Options{
@@ -213,7 +216,9 @@ func (f *FS) Upload(ctx context.Context, filePath string, sizeBytes int64, write
 		}
 		writer.CloseWithError(err)
 	}()
-	_, err := f.client.PutObject(ctx, f.bucket, formatKey(filePath), reader, sizeBytes, minio.PutObjectOptions{PartSize: PartBytes, SendContentMd5: true})
+	_, err := f.client.PutObject(ctx, f.bucket, formatKey(filePath), reader, sizeBytes, minio.PutObjectOptions{
+		PartSize: PartBytes, SendContentMd5: true, ServerSideEncryption: f.encryption,
+	})
 	return f.wrapError("upload", filePath, err)
 }
 

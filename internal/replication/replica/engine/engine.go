@@ -25,6 +25,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/fatal"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/objectstore"
 	"github.com/juniper-grid/sensorlog/internal/sys/poller"
 )
 
@@ -58,6 +59,8 @@ type Config struct {
 	RestoredTerm                topology.Term
 	RestoredClusterID           string
 	HasCompleteOmissions        bool
+	ClusterID                   string
+	Objects                     objectstore.Store // See store.SharedOptions.
 	// ReadPlacement returns a cluster map that has every update acknowledged before the call.
 	// With isForMetadata it does without the metadata group, and only that group's entry need be current.
 	ReadPlacement       func(ctx context.Context, isForMetadata bool) (replica.PlacementLookup, error)
@@ -117,6 +120,7 @@ func Start(config Config) (*Engine, error) {
 		shared: store.NewShared(store.SharedOptions{
 			Memory: config.Memory, Queue: config.Queue, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
 			MaxOpenFiles: computeMaxOpenFiles(), Disk: config.Disk, HasCompleteOmissions: config.HasCompleteOmissions,
+			ClusterID: config.ClusterID, Objects: config.Objects, PrefetchesObjects: true,
 		}),
 		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}

@@ -19,6 +19,7 @@ type ObjectList struct {
 	byURL  map[string]*segment.Listing
 	// unmatched are the Listings whose object has no stub here.
 	unmatched []*segment.Listing
+	HasStubs  bool
 	// PendingStubIndex is 0, or the last index of the stubs that the derived rollups may not reflect. PendingObjectBytes is the size of their objects.
 	PendingStubIndex   topology.LogIndex
 	PendingObjectBytes int64
@@ -33,15 +34,20 @@ func MergeListings(segments []*Segment) (listings []*segment.Listing) {
 	return slices.CompactFunc(listings, func(left, right *segment.Listing) bool { return left.Index == right.Index })
 }
 
-// buildObjectList ignores the listings of other clusters than clusterID. A restored cluster has inherited such entries,
-// but not their objects, which the other cluster may delete.
+// IsOfCluster reports whether a listing counts in the cluster. A restored cluster has inherited the entries of another,
+// but not their objects, which that cluster may delete.
+func IsOfCluster(listing *segment.Listing, clusterID string) bool {
+	return path.Base(path.Dir(path.Dir(listing.URL))) == clusterID
+}
+
 func buildObjectList(v *Version, clusterID string) (list ObjectList) {
 	for _, listing := range slices.Backward(MergeListings(v.Segments)) {
-		if path.Base(path.Dir(path.Dir(listing.URL))) == clusterID && !list.Ranges.Covers(listing.Range()) {
+		if IsOfCluster(listing, clusterID) && !list.Ranges.Covers(listing.Range()) {
 			list.Listings, list.Ranges = append(list.Listings, listing), list.Ranges.Add(listing.Range())
 		}
 	}
 	slices.Reverse(list.Listings)
+	list.HasStubs = slices.ContainsFunc(v.Segments, (*Segment).IsStub)
 	for _, stored := range v.ListPendingSegments() {
 		if stored.IsStub() {
 			list.PendingStubIndex, list.PendingObjectBytes = stored.Last.Index, list.PendingObjectBytes+stored.DataBytes()

@@ -2,17 +2,43 @@ package tiering
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
-// The URL of a listing is LOCATION/CLUSTER/SHARD/TERM-RANDOM, with the term of the leader that has uploaded it.
-const objectNameFormat = "%016x-%016x%016x"
+// The URL of a listing or a published list is LOCATION/CLUSTER/SHARD/NAME, before its suffix. A name has the term of the leader
+// that wrote it, the Unix time, and a random part.
+const objectNameFormat = "%016x-%010x-%016x%016x"
+
+// objectName is a parsed name.
+type objectName struct {
+	term    topology.Term
+	seconds int64
+	random  [2]uint64
+}
+
+func (n objectName) String() string {
+	return fmt.Sprintf(objectNameFormat, uint64(n.term), n.seconds, n.random[0], n.random[1])
+}
+
+// parseObjectName ignores all suffixes. It reports false for a name that no leader has written.
+func parseObjectName(fileName string) (name objectName, isValid bool) {
+	stem, _, _ := strings.Cut(fileName, ".")
+	_, err := fmt.Sscanf(stem, objectNameFormat, &name.term, &name.seconds, &name.random[0], &name.random[1])
+	return name, err == nil && name.String() == stem
+}
+
+func (w *Worker) newObjectName(request Request) string {
+	return objectName{request.Term, w.Now().Unix(), request.Random}.String()
+}
 
 func locateShard(location, clusterID string, shard topology.ShardID) string {
 	return fmt.Sprintf("%s/%s/%d", location, clusterID, shard)
 }
 
-func formatObjectName(request Request) string {
-	return fmt.Sprintf(objectNameFormat, uint64(request.Term), request.Random[0], request.Random[1])
+// splitURL returns the parts of url before and after its last slash.
+func splitURL(url string) (directory, name string) {
+	index := strings.LastIndexByte(url, '/')
+	return url[:max(index, 0)], url[index+1:]
 }

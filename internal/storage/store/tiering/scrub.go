@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
@@ -42,12 +41,6 @@ func (w *Worker) chooseScrubJob(current *manifest.Version, request Request) (nam
 		}
 		return nil, nil
 	}
-}
-
-// splitURL returns the parts of url before and after its last slash.
-func splitURL(url string) (directory, name string) {
-	index := strings.LastIndexByte(url, '/')
-	return url[:max(index, 0)], url[index+1:]
 }
 
 // findMissingObjects records a fault in each stub whose object is absent.

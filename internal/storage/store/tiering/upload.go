@@ -27,10 +27,10 @@ type upload struct {
 	location string
 }
 
-// checkMarker precedes a merge, which would be wasted while the object store is down.
-func (u *upload) checkMarker(ctx context.Context) error {
-	url := LocateMarker(u.location, u.Node.ClusterID)
-	if err := u.Node.Store.ReadAt(ctx, url, make([]byte, 1), 0); err != nil {
+// checkMarker precedes each write to location, and the merge that would be wasted while the object store is down.
+func (w *Worker) checkMarker(ctx context.Context, location string) error {
+	url := LocateMarker(location, w.Node.ClusterID)
+	if err := w.Node.Store.ReadAt(ctx, url, make([]byte, 1), 0); err != nil {
 		return fmt.Errorf("read %s: %w", url, err)
 	}
 	return nil
@@ -38,7 +38,7 @@ func (u *upload) checkMarker(ctx context.Context) error {
 
 // uploadSegments stores the net effect of local neighbors, or of as many leading ones as the disk has room to merge.
 func (u *upload) uploadSegments(ctx context.Context, inputs []*manifest.Segment) (*segment.Listing, error) {
-	if err := u.checkMarker(ctx); err != nil {
+	if err := u.checkMarker(ctx, u.location); err != nil {
 		return nil, err
 	}
 	u.reservedIndex.Store(uint64(inputs[len(inputs)-1].Last.Index))
@@ -58,7 +58,7 @@ func (u *upload) uploadSegments(ctx context.Context, inputs []*manifest.Segment)
 
 // exchangeObjects stores the net effect of neighboring stubs' objects, without deleted and expired data.
 func (u *upload) exchangeObjects(ctx context.Context, inputs []*manifest.Segment) (*segment.Listing, error) {
-	if err := u.checkMarker(ctx); err != nil {
+	if err := u.checkMarker(ctx, u.location); err != nil {
 		return nil, err
 	}
 	merged, err := u.Runner.Write(ctx, u.current, inputs, diskspace.Optional)
@@ -82,7 +82,7 @@ func (u *upload) storeAndRelease(ctx context.Context, merged *manifest.Segment) 
 func (u *upload) storeObject(ctx context.Context, stored *manifest.Segment) (*segment.Listing, error) {
 	listing := &segment.Listing{
 		First: stored.First, Last: stored.Last.Index, CleanedIndex: stored.CleanedIndex.Load(), FlushSeconds: stored.FlushSeconds,
-		URL:    locateShard(u.location, u.Node.ClusterID, u.request.Shard) + "/" + formatObjectName(u.request),
+		URL:    locateShard(u.location, u.Node.ClusterID, u.request.Shard) + "/" + u.newObjectName(u.request),
 		Object: segment.Content{Size: stored.Size, Hash: stored.Hash},
 	}
 	body, err := segment.PlanStubBody(ctx, stored.File, u.Now().Add(clockSkewMargin).UnixNano())

@@ -32,6 +32,8 @@ type Settings struct {
 	Location string
 	// After is the time since its flush from which a segment is due.
 	After time.Duration
+	// Grace is the least time for which an unused object stays.
+	Grace time.Duration
 }
 
 // Node is what the workers of a node share. It is safe for concurrent use.
@@ -64,6 +66,8 @@ type Request struct {
 	ReplicaCount int
 	// ForcedIndex makes the segments that start by it due, whatever their age and size.
 	ForcedIndex topology.LogIndex
+	// ListMemberStubs returns the union of Worker.ListStubs on the other members, and whether all of them have answered in the same epoch.
+	ListMemberStubs func(context.Context) (_ Stubs, isComplete bool)
 }
 
 // Worker does the tiering of one store. Its exported fields do not change.
@@ -84,7 +88,11 @@ type Worker struct {
 	mutex    sync.Mutex // Guards failures. It is never held during I/O.
 	failures map[string]failure
 
-	scrubSeconds int64 // The Unix time of the next scrub. Only Step uses it.
+	// Only Step uses these fields.
+	scrubSeconds int64     // The Unix time of the next scrub.
+	collectTime  time.Time // The time of the next collection, unless the term is no longer collectTerm.
+	collectTerm  topology.Term
+	published    map[string]publication // By directory.
 }
 
 // failure is the last error of a job, which is known by the URL of its input or else by its name.
@@ -152,6 +160,9 @@ func (w *Worker) chooseLeaderJob(current *manifest.Version, request Request) (na
 	settings := w.Node.Settings()
 	if settings.Location == "" {
 		return "", nil
+	}
+	if collect := w.chooseCollectJob(current, request, settings); collect != nil {
+		return collectJobName, collect
 	}
 	upload := &upload{Worker: w, current: current, request: request, location: settings.Location}
 	if inputs := w.planUpload(current, request, settings); inputs != nil && !w.isDelayed(uploadJobName) {

@@ -1,0 +1,231 @@
+package tiering
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+)
+
+const (
+	collectJobName = "collect"
+	// maxCollectInterval is the time between a leader's searches for unused objects, unless the grace period is short.
+	maxCollectInterval = 10 * time.Minute
+	// publicationsPerGrace is how often a leader renews an unchanged list before it expires.
+	publicationsPerGrace = 4
+	// maxRemovalCount bounds one job, behind which the shard's uploads wait.
+	maxRemovalCount = 200
+)
+
+// collection is a leader's job that publishes its list, and deletes the objects that nothing can need. An object stays while:
+//
+//  1. The list has it, or had it within the grace period. Running queries and backups may then still read it.
+//  2. A member of the group has its stub, or has yet to learn of its replacement. That member may lack the replacement's final rollups, and may survive a forced recovery.
+//  3. Another published list has it. That is how another history of the shard keeps its objects: the survivor of a forced recovery,
+//     or a copy of the cluster on old disks. A list expires after the grace period, unless it has an object that this log never had.
+//  4. It was never listed, and is of a later term, of another epoch, or younger than the grace period. Its listing may yet commit.
+//
+// Within one history, a wrong clock thus deletes nothing that a later read needs.
+type collection struct {
+	*Worker
+	current *manifest.Version
+	request Request
+	// history holds the cluster's listings in the log, replaced ones too, in log order. ordinals maps their URLs to their last ones.
+	history  []*segment.Listing
+	ordinals map[string]int
+	// expirySeconds is the Unix time through which the grace period has passed.
+	expirySeconds, renewalSeconds int64
+	removalCount                  int
+}
+
+// Stubs describes the objects that some replicas use, or may come to use.
+type Stubs struct {
+	// DurableIndex is the least of the replicas. They fetch no stub whose listing was replaced by then.
+	DurableIndex topology.LogIndex
+	URLHashes    []uint64
+}
+
+// ListStubs returns the stubs of current, and the one that waits for its install.
+func (w *Worker) ListStubs(current *manifest.Version) Stubs {
+	stubs := Stubs{DurableIndex: current.Durable.Index}
+	for _, stored := range append(slices.Clip(current.Segments), w.fetched.Load()) {
+		if stored != nil && stored.IsStub() {
+			stubs.URLHashes = append(stubs.URLHashes, xxh3.HashString(stored.Listing.URL))
+		}
+	}
+	return stubs
+}
+
+func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, settings Settings) job {
+	if w.Now().Before(w.collectTime) && w.collectTerm == request.Term || w.isDelayed(collectJobName) {
+		return nil
+	}
+	return func(ctx context.Context) (*segment.Listing, error) {
+		now := w.Now()
+		c := &collection{Worker: w, current: current, request: request, ordinals: map[string]int{}}
+		c.expirySeconds, c.renewalSeconds = now.Add(-settings.Grace).Unix()-1, now.Add(-settings.Grace/publicationsPerGrace).Unix()
+		if err := c.collectDirectories(ctx, settings); err != nil {
+			return nil, fmt.Errorf("delete unused objects: %w", err)
+		}
+		if c.removalCount < maxRemovalCount {
+			w.collectTime, w.collectTerm = now.Add(min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))), request.Term
+		}
+		return nil, nil
+	}
+}
+
+func (c *collection) collectDirectories(ctx context.Context, settings Settings) (err error) {
+	if c.published == nil {
+		c.published = map[string]publication{}
+	}
+	listedNames := map[string][]string{locateShard(settings.Location, c.Node.ClusterID, c.request.Shard): nil} // By directory.
+	for _, listing := range manifest.MergeListings(c.current.Segments) {
+		if manifest.IsOfCluster(listing, c.Node.ClusterID) {
+			c.ordinals[listing.URL], c.history = len(c.history), append(c.history, listing)
+			directory, name := splitURL(listing.URL)
+			names := listedNames[directory]
+			if c.current.Objects.FindListing(listing.URL) != nil {
+				names = append(names, name)
+			}
+			listedNames[directory] = names
+		}
+	}
+	for _, directory := range slices.Sorted(maps.Keys(listedNames)) {
+		err = errors.Join(err, c.collectDirectory(ctx, directory, listedNames[directory]))
+	}
+	return err
+}
+
+// collectDirectory publishes before it reads, so of two histories that collect at once, one sees the other's list.
+func (c *collection) collectDirectory(ctx context.Context, directory string, listedNames []string) error {
+	if err := c.publishList(ctx, directory, listedNames); err != nil {
+		return err
+	}
+	fileNames, err := c.Node.Store.List(ctx, directory)
+	if err != nil {
+		return err
+	}
+	var unused []string
+	isClaimed := map[string]bool{}
+	for _, fileName := range fileNames {
+		name, isValid := parseObjectName(fileName)
+		switch {
+		case !isValid || fileName == c.published[directory].fileName:
+		case strings.HasSuffix(fileName, listSuffix):
+			if err := c.addClaims(ctx, directory, fileName, isClaimed); err != nil {
+				return err
+			}
+		case c.isUnused(directory+"/"+name.String(), name):
+			unused = append(unused, fileName)
+		}
+	}
+	unused = slices.DeleteFunc(unused, func(fileName string) bool { return isClaimed[removeSuffixes(fileName)] })
+	if len(unused) == 0 {
+		return nil
+	}
+	return c.removeObjects(ctx, directory, unused)
+}
+
+func removeSuffixes(fileName string) string {
+	stem, _, _ := strings.Cut(fileName, ".")
+	return stem
+}
+
+// publishList publishes no empty list, so that a directory that was given up ends empty, and is not created again.
+func (c *collection) publishList(ctx context.Context, directory string, listedNames []string) (err error) {
+	encoded, previous := encodeList(listedNames), c.published[directory]
+	if previous.hash == xxh3.Hash128(encoded).Bytes() && previous.seconds > c.renewalSeconds {
+		return nil
+	}
+	var next publication
+	if len(listedNames) > 0 {
+		location, _ := splitURL(directory)
+		location, _ = splitURL(location)
+		if err = c.checkMarker(ctx, location); err == nil {
+			next, err = c.putList(ctx, directory, c.newObjectName(c.request), encoded)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	c.published[directory] = next
+	if previous.fileName == "" {
+		return nil
+	}
+	return c.Node.Store.Remove(ctx, directory+"/"+previous.fileName)
+}
+
+// addClaims adds the names in another published list to isClaimed, or removes that list if it has expired.
+func (c *collection) addClaims(ctx context.Context, directory, fileName string, isClaimed map[string]bool) error {
+	listName, _ := parseObjectName(fileName) // The caller has checked it.
+	names, err := c.readList(ctx, directory, fileName)
+	if err != nil {
+		return err
+	}
+	isOfOtherHistory := consensus.EpochOf(listName.term) > consensus.EpochOf(c.request.Term) || slices.ContainsFunc(names, func(name string) bool {
+		_, isKnown := c.ordinals[directory+"/"+name]
+		return !isKnown
+	})
+	if !isOfOtherHistory && listName.seconds <= c.expirySeconds {
+		return c.Node.Store.Remove(ctx, directory+"/"+fileName)
+	}
+	for _, name := range names {
+		isClaimed[name] = true
+	}
+	return nil
+}
+
+// isUnused reports whether rules 1 and 4 let an object be deleted.
+func (c *collection) isUnused(url string, name objectName) bool {
+	ordinal, wasListed := c.ordinals[url]
+	if !wasListed {
+		return name.term <= c.request.Term && consensus.EpochOf(name.term) == consensus.EpochOf(c.request.Term) && name.seconds <= c.expirySeconds
+	}
+	if c.current.Objects.FindListing(url) != nil {
+		return false
+	}
+	return c.findReplacement(ordinal).UploadSeconds <= c.expirySeconds
+}
+
+// findReplacement returns the listing that has completed the replacement of the one at ordinal, which is no longer in the list.
+func (c *collection) findReplacement(ordinal int) *segment.Listing {
+	var replaced segment.TimeSet
+	for _, later := range c.history[ordinal+1:] {
+		if replaced = replaced.Add(later.Range()); replaced.Covers(c.history[ordinal].Range()) {
+			return later
+		}
+	}
+	panic(fmt.Sprintf("no listing replaces %s, which the list lacks", c.history[ordinal].URL))
+}
+
+func (c *collection) removeObjects(ctx context.Context, directory string, fileNames []string) error {
+	members, isComplete := c.request.ListMemberStubs(ctx)
+	if !isComplete { // The cluster's status already shows that member.
+		return nil
+	}
+	hashes := slices.Concat(members.URLHashes, c.ListStubs(c.current).URLHashes)
+	slices.Sort(hashes)
+	for _, fileName := range fileNames {
+		url := directory + "/" + removeSuffixes(fileName)
+		_, hasStub := slices.BinarySearch(hashes, xxh3.HashString(url))
+		ordinal, wasListed := c.ordinals[url]
+		if c.removalCount == maxRemovalCount || hasStub || wasListed && c.findReplacement(ordinal).Index > members.DurableIndex {
+			continue
+		}
+		if err := c.Node.Store.Remove(ctx, directory+"/"+fileName); err != nil {
+			return err
+		}
+		c.removalCount++
+	}
+	return nil
+}

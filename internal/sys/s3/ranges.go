@@ -1,0 +1,94 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
+)
+
+// maxRangeAttempts bounds the consecutive attempts of ReadRange that receive nothing.
+const maxRangeAttempts = 3
+
+// WithContext returns f with operations that end with ctx, in place of the context of New.
+func (f *FS) WithContext(ctx context.Context) *FS {
+	bound := *f
+	bound.ctx = ctx
+	return &bound
+}
+
+// WithEncryption returns f with uploads that the server encrypts. A nil argument leaves that to the bucket's default.
+func (f *FS) WithEncryption(encryption encrypt.ServerSide) *FS {
+	bound := *f
+	bound.encryption = encryption
+	return &bound
+}
+
+// ReadRange fills dst from an offset of an immutable object, with one request unless that is truncated or receives nothing for
+// stallTimeout. The error matches io.EOF if the object is too short.
+func (f *FS) ReadRange(filePath string, dst []byte, offset int64, stallTimeout time.Duration) error {
+	for attemptCount := 1; ; attemptCount++ {
+		count, err := f.requestRange(filePath, dst, offset, stallTimeout)
+		if dst, offset = dst[count:], offset+int64(count); count > 0 {
+			attemptCount = 0
+		}
+		response := minio.ToErrorResponse(err)
+		switch {
+		case len(dst) == 0:
+			return nil
+		case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+			return &fs.PathError{Op: "read", Path: f.FormatURL(filePath), Err: io.EOF}
+		case response.Code != "" || attemptCount == maxRangeAttempts || f.ctx.Err() != nil: // The client has retried an error status.
+			return f.wrapError("read", filePath, err)
+		}
+	}
+}
+
+// errTruncated replaces io.EOF, which is reserved for the server's statement that the object is too short.
+var errTruncated = errors.New("the response was truncated")
+
+func (f *FS) requestRange(filePath string, dst []byte, offset int64, stallTimeout time.Duration) (count int, err error) {
+	ctx, cancel := context.WithCancelCause(f.ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("received nothing for %v", stallTimeout)) })
+	defer watchdog.Stop()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(dst))-1); err != nil {
+		return 0, err
+	}
+	body, _, header, err := minio.Core{Client: f.client}.GetObject(ctx, f.bucket, formatKey(filePath), options)
+	if err == nil {
+		defer body.Close()
+		if header.Get("Content-Range") == "" {
+			return 0, errors.New("the server has ignored the header Range")
+		}
+	}
+	for err == nil && count < len(dst) {
+		var readCount int
+		readCount, err = body.Read(dst[count:])
+		count += readCount
+		watchdog.Reset(stallTimeout)
+	}
+	switch {
+	case count == len(dst):
+		_, _ = body.Read(make([]byte, 1)) // The connection is reused only after the end of the body.
+		return count, nil
+	case ctx.Err() != nil:
+		return count, context.Cause(ctx)
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		return count, errTruncated
+	}
+	return count, err
+}
+
+// IsRefusal reports whether the server has answered that it does not perform the request, as for a missing permission or an archived object.
+func IsRefusal(err error) bool {
+	response, isResponse := errors.AsType[minio.ErrorResponse](err)
+	return isResponse && response.StatusCode/100 == 4 && response.StatusCode != http.StatusTooManyRequests
+}
