@@ -3,6 +3,7 @@ package columnar
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -20,6 +21,8 @@ type BlockLoader interface {
 	LoadBlock(block *segment.Block) error
 	// DecodeValues appends the values of an encoded column of the last block to dst.
 	DecodeValues(dst *codec.Column, values segment.EncodedValues) error
+	// ReportCorruption marks the input as damaged, and returns cause as such an error.
+	ReportCorruption(cause error) error
 }
 
 // mergeInput is the position of a Merger in one input.
@@ -27,6 +30,9 @@ type mergeInput struct {
 	loader      BlockLoader
 	block       segment.Block
 	cellsPerRow float64
+	// lastTimestamp is that of the source's blocks before block, if any had a row.
+	lastTimestamp    int64
+	hasLastTimestamp bool
 	// The rows [startRow, nextRow) of block belong to the current pass.
 	startRow, nextRow  int
 	outputRows         [segment.MaxBlockRows]uint16 // By row of block: its row in the output block.
@@ -42,10 +48,17 @@ func (in *mergeInput) advance() (bool, error) {
 		if in.loader.CountBlocks() == 0 {
 			return false, nil
 		}
+		if in.nextRow > 0 {
+			in.lastTimestamp, in.hasLastTimestamp = in.block.Timestamps[in.nextRow-1], true
+		}
 		if err := in.loader.LoadBlock(&in.block); err != nil {
 			return false, err
 		}
 		rowCount := len(in.block.Timestamps)
+		// Such a row could get an output row of an earlier pass, and depositCells checks no bounds.
+		if rowCount > 0 && in.hasLastTimestamp && in.block.Timestamps[0] <= in.lastTimestamp {
+			return false, in.loader.ReportCorruption(fmt.Errorf("a block starts at %d, and its predecessor ends at %d", in.block.Timestamps[0], in.lastTimestamp))
+		}
 		cellCount := 0
 		in.nextValues = in.nextValues[:0]
 		for i := range in.block.Columns {
@@ -174,7 +187,7 @@ func (m *Merger) WriteBlocks(ctx context.Context, writer *segment.Writer, loader
 		input.loader = loaders[i]
 		input.previousTimestamps, input.block.Timestamps = input.block.Timestamps, input.previousTimestamps
 		input.block.Reset()
-		input.nextRow = 0
+		input.nextRow, input.hasLastTimestamp = 0, false
 	}
 	if _, err := m.advanceInputs(); err != nil {
 		return err

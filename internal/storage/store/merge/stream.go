@@ -72,6 +72,11 @@ func (s *segmentStream) DecodeValues(dst *codec.Column, values segment.EncodedVa
 	return s.reader.DecodeValues(dst, values)
 }
 
+// ReportCorruption implements columnar.BlockLoader.
+func (s *segmentStream) ReportCorruption(cause error) error {
+	return s.reader.File().ReportCorruption(cause)
+}
+
 // LoadBlock implements columnar.BlockLoader.
 func (s *segmentStream) LoadBlock(block *segment.Block) error {
 	entry := s.blocks[0]
