@@ -40,10 +40,6 @@ const (
 	baselineRiseTime = 30 * time.Second
 	// Without a sample for latencyLifetime, the node has no such requests.
 	latencyLifetime = 2 * time.Second
-	probeInterval   = 5 * time.Second
-	probeDuration   = 400 * time.Millisecond
-	// A latency below minProbedLatency does no harm, even if it is not the real baseline.
-	minProbedLatency = 50 * time.Millisecond
 )
 
 // latencyMeter compares the recent latency of one kind of request with its latency without load.
@@ -72,13 +68,9 @@ func (m *latencyMeter) recordLatency(latency, now time.Duration) {
 	m.threshold = m.baseline + m.baseline/8 + latencyTolerance
 }
 
-func (m *latencyMeter) isRecent(now time.Duration) bool {
-	return m.recent > 0 && now-m.lastSample <= latencyLifetime
-}
-
 // computeDelay returns by how much the load has delayed the recent requests.
 func (m *latencyMeter) computeDelay(now time.Duration) time.Duration {
-	if !m.isRecent(now) {
+	if now-m.lastSample > latencyLifetime {
 		return 0
 	}
 	return max(0, m.recent-m.threshold)
@@ -102,15 +94,7 @@ func (q *Queue) RecordLiveWrite(latency, batchDelay time.Duration) {
 }
 
 // reduceLimit halves the limit of l for each step of delay.
-//
-// Under a lasting overload a baseline would rise without end. So the lanes that cause one take their least share for
-// probeDuration of each probeInterval, on all nodes at the same time, and the latencies fall to their real baselines.
-func (l *lane) reduceLimit(delay, step, now time.Duration) float64 {
-	writes := &l.resource.queue.writeLatency
-	isExcessive := (l.priority == Backfill || int64(now) < l.shedUntil.Load()) && writes.isRecent(now) && writes.recent > minProbedLatency
-	if isExcessive && time.Duration(l.resource.queue.origin.Add(now).UnixNano())%probeInterval >= probeInterval-probeDuration {
-		return 0
-	}
+func (l *lane) reduceLimit(delay, step time.Duration) float64 {
 	limit := l.limit
 	if l.resource != l.resource.queue.Cores {
 		limit = idleSlotsPerCore * l.resource.queue.coreCount
@@ -118,7 +102,8 @@ func (l *lane) reduceLimit(delay, step, now time.Duration) float64 {
 	if delay == 0 {
 		return float64(max(limit, l.limit))
 	}
-	return float64(limit) * math.Exp2(-float64(delay)/float64(step+min(writes.baseline, maxUndelayedLatency/2)/8))
+	step += min(l.resource.queue.writeLatency.baseline, maxUndelayedLatency/2) / 8 // A longer latency also varies more.
+	return float64(limit) * math.Exp2(-float64(delay)/float64(step))
 }
 
 // recordHolder follows the end of a slot or of its lease. It moves an adaptive limit toward the one at which
@@ -139,7 +124,7 @@ func (l *lane) recordHolder(latency, now time.Duration) {
 	case len(l.waiters) > 0 && len(l.holders) >= int(l.adaptedLimit) || l.adaptedLimit < idleSlotsPerCore*coreCount:
 		l.adaptedLimit += adaptiveLimitStep
 	}
-	l.adaptedLimit = max(min(l.adaptedLimit, l.reduceLimit(r.queue.writeLatency.computeDelay(now), queryDelayStep, now)), minSlotsPerCore*coreCount)
+	l.adaptedLimit = max(min(l.adaptedLimit, l.reduceLimit(r.queue.writeLatency.computeDelay(now), queryDelayStep)), minSlotsPerCore*coreCount)
 }
 
 // computePause returns the time from one grant to the next. By Little's law it gives a limit on the slots
@@ -148,7 +133,7 @@ func (l *lane) computePause(now time.Duration) time.Duration {
 	q := l.resource.queue
 	// A write waits for this node's cores only behind other writes, so pauses would not shorten that part of its delay.
 	delay := max(0, q.writeLatency.computeDelay(now)-q.Cores.lanes[LiveWrite].meanWait)
-	slotCount := max(l.reduceLimit(delay, queryDelayStep, now), minPacedSlotsPerCore*float64(q.coreCount))
+	slotCount := max(l.reduceLimit(delay, queryDelayStep), minPacedSlotsPerCore*float64(q.coreCount))
 	if slotCount >= float64(minSlotsPerCore*q.coreCount) {
 		return 0
 	}
@@ -160,13 +145,13 @@ func (l *lane) computePause(now time.Duration) time.Duration {
 func (q *Queue) computeCoreShare(l *lane, now time.Duration) float64 {
 	switch l.priority {
 	case Scan:
-		return l.reduceLimit(q.writeLatency.computeDelay(now), scanDelayStep, now)
+		return l.reduceLimit(q.writeLatency.computeDelay(now), scanDelayStep)
 	case Backfill:
 		delay := q.writeLatency.computeDelay(now)
 		if q.queries != nil {
 			delay = max(delay, q.queries.latency.computeDelay(now)+q.queries.lanes[Dashboard].estimateDelay(now))
 		}
-		return l.reduceLimit(delay, backfillDelayStep, now)
+		return l.reduceLimit(delay, backfillDelayStep)
 	default:
 		return float64(l.limit)
 	}

@@ -84,11 +84,13 @@ func (l *load) serveRequest(q *testNode, end time.Time) {
 }
 
 // offerLoads runs loads against one core, and sorts their latencies.
-func offerLoads(t *testing.T, loads ...*load) {
+func offerLoads(t *testing.T, loads ...*load) { offerLoadsFor(t, loadDuration, loads...) }
+
+func offerLoadsFor(t *testing.T, duration time.Duration, loads ...*load) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newTestNode()
 		q.MeasureRoundTrip = func() time.Duration { return loads[0].roundTrip }
-		end := time.Now().Add(loadDuration)
+		end := time.Now().Add(duration)
 		var requests sync.WaitGroup
 		for index, current := range loads {
 			requests.Go(func() {
@@ -448,5 +450,15 @@ func TestPreemptedSlicesKeepTheirCores(t *testing.T) {
 				t.Errorf("with %d busy goroutines the second slice waited for %v, expected %v", busyCount, actual, expectedWait)
 			}
 		})
+	}
+}
+
+func TestLastingOverloadDoesNotBecomeTheBaseline(t *testing.T) {
+	var link bottleneck
+	writes := &load{priority: LiveWrite, requestsPerSecond: 50, afterSlices: link.newUse(2*time.Millisecond, 0)}
+	queries := &load{priority: Dashboard, requestsPerSecond: 300, afterSlices: link.newUse(5*time.Millisecond, 0)}
+	offerLoadsFor(t, 10*time.Minute, writes, queries)
+	if actual, capacity := writes.findPercentile(75), 0.9*600/0.005; actual > 100*time.Millisecond || float64(len(queries.latencies)) < 0.85*capacity {
+		t.Errorf("the third quartile of the writes is %v beside %d of %.0f possible queries, expected at most 100 ms and at least 85%%", actual, len(queries.latencies), capacity)
 	}
 }

@@ -45,8 +45,7 @@ type flowControl struct {
 	lowPriorityBytes atomic.Int64
 	batchDelay       time.Duration
 	writeWindow      *writeWindow
-	shards           []shardLoad // By shard ID.
-	failedShardCount atomic.Int64
+	shards           []shardLoad  // By shard ID.
 	meanBodyBytes    atomic.Int64 // A moving average.
 	// refusalPermits holds one element for each refusal that may be answered at once.
 	refusalPermits      chan struct{}
@@ -184,8 +183,8 @@ func (r *requestState) admitParts() error {
 			return err
 		}
 	}
-	// A request for a failed shard may wait until its deadline, and must not hold the turn of all backfill.
-	if hasFailedShard := r.chargeShards(); hasFailedShard || !r.isBackfill() {
+	// A request for a stalled shard may wait until its deadline, and must not hold the turn of all backfill.
+	if hasStalledShard := r.chargeShards(); hasStalledShard || !r.isBackfill() {
 		r.windowSlot.Release()
 	}
 	return nil

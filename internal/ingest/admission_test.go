@@ -212,6 +212,7 @@ func TestFailedShardsDoNotStarveOthers(t *testing.T) {
 	healthy := findTurbine(1)
 	runModel(t, 25*time.Millisecond, func(t *testing.T, writer *Writer, engine *queueEngine) {
 		engine.failedShards.Store(1)
+		writer.flow.loadStalls = (&stallingEngine{queueEngine: engine, stallTime: time.Now().Add(time.Second)}).LoadStalls
 		wideBody := formatModelBody("", turbines...)
 		retries := make(chan loadResult)
 		go func() { // Retries multiply the load once the first requests have timed out.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
-	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
 
 // shardShareDivisor is the number of slow shards that it takes to fill the write window.
@@ -16,8 +15,6 @@ type shardLoad struct {
 	pendingBytes atomic.Int64
 	// turn is held by a request that has waited for the shard, until pendingBytes includes it.
 	turn *admission.Resource
-	// isFailed means that the last write timed out. Each retry of a batch repeats its other parts too, so it then counts whole.
-	isFailed atomic.Bool
 }
 
 // shardCharge is one request's part of shardLoad.pendingBytes.
@@ -63,15 +60,15 @@ func (r *requestState) waitForShards() error {
 }
 
 // chargeShards adds the request to the load of its shards, until releaseShards.
-func (r *requestState) chargeShards() (hasFailedShard bool) {
-	shareBytes := r.flow.computeShardShare()
+func (r *requestState) chargeShards() (hasStalledShard bool) {
+	shareBytes, stalls := r.flow.computeShardShare(), r.flow.loadStalls()
 	r.hasBusyShard = false
 	for index := range r.parts {
 		charge := shardCharge{r.parts[index].Shard, int64(len(r.parts[index].Command))}
 		load := &r.flow.shards[charge.shard]
-		if load.isFailed.Load() {
+		if stalls.Includes(charge.shard) { // Each retry of the batch repeats its other parts too, so it counts whole.
 			charge.sizeBytes = sumCommandBytes(r.parts)
-			hasFailedShard = true
+			hasStalledShard = true
 		}
 		pendingBytes := load.pendingBytes.Add(charge.sizeBytes)
 		if pendingBytes > shareBytes {
@@ -79,7 +76,7 @@ func (r *requestState) chargeShards() (hasFailedShard bool) {
 		}
 		r.shardCharges = append(r.shardCharges, charge)
 	}
-	return hasFailedShard
+	return hasStalledShard
 }
 
 func (r *requestState) releaseShards() {
@@ -87,25 +84,4 @@ func (r *requestState) releaseShards() {
 		r.flow.shards[charge.shard].pendingBytes.Add(-charge.sizeBytes)
 	}
 	r.shardCharges = r.shardCharges[:0]
-}
-
-// recordOutcomes updates shardLoad.isFailed.
-func (f *flowControl) recordOutcomes(parts []replica.Part, hasTimedOut bool) {
-	if !hasTimedOut && f.failedShardCount.Load() == 0 {
-		return
-	}
-	for index := range parts {
-		isFailed := &f.shards[parts[index].Shard].isFailed
-		outcome := parts[index].Outcome
-		isAnswered := outcome != replica.Unknown && outcome != replica.Rejected
-		if !isAnswered && !hasTimedOut {
-			continue
-		}
-		wasFailed := isFailed.Swap(!isAnswered)
-		if wasFailed && isAnswered {
-			f.failedShardCount.Add(-1)
-		} else if !wasFailed && !isAnswered {
-			f.failedShardCount.Add(1)
-		}
-	}
 }

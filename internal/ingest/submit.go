@@ -112,7 +112,6 @@ func (r *requestState) writeParts(parts []replica.Part) {
 		}
 	}
 	r.flow.writeWindow.endWrite(write, now, committedBytes, r.flow.window.IsShedding(admission.LiveWrite))
-	r.flow.recordOutcomes(parts, !now.Before(r.deadline))
 }
 
 func (r *requestState) observeEpoch(part *replica.Part) {
