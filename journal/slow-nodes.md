@@ -49,8 +49,9 @@ Three nodes of one core, `fleet` at 4.1 M/s sent to the two healthy ones, and a 
 | | Floor of 5 ticks | 3 | 907 | 0 |
 | | Floor of 3 ticks | 3 | 828 | 0 |
 | | And twice the latency counts twice | 2 | 600 | 0 |
+| | And the 3 s after an overload, two runs | 4; 1 | 618; 514 | 0 |
 
-One run per row. The p99 during the rest of the fault was about 50 ms, and each run had one deposition. The later rows include other changes that made the nodes faster.
+Otherwise one run per row. Three of those 4 seconds came long after the deposition, on a machine with a load average of over 100; their cause was not found. The p99 during the rest of the fault was about 50 ms, and each run had one deposition. The later rows include other changes that made the nodes faster.
 
 `BenchmarkDistantZones` has the same load on three nodes behind delaying proxies, all on four cores. With a round trip of 30 ms the p99 was 111 ms, and with 60 ms it was 162 ms. Neither run had an election.
 
@@ -58,7 +59,9 @@ One run per row. The p99 during the rest of the fault was about 50 ms, and each 
 
 - That 125 ms plus four times the reference was low enough. Under light load the throttled node answers in 3 to 6 ticks, and kept its shards for 90 s. The floor is now 3 ticks.
 - That a ratio alone keeps an overload from moving leaders. On twelve starved nodes, one node measured between 1 and 45 ticks for its peers in the same second, and the last nodes to recover were found slow: 30 new leaders.
-  So the reference falls with a time constant of 4 s, and no peer is late while it exceeds 150 ms.
+  So the reference falls with a time constant of 4 s, and no peer is late for 3 s after it has exceeded 125 ms.
+  Without those 3 s, nine nodes on one core with a burst to 12 M/s still had 4 verdicts and 54 new leaders, because single nodes stall for over a second as the burst begins. With them: no verdict, and 16 new leaders by ordinary elections (one run each).
+  The probable cause of those is that the longer election timeout needs about a second of late answers first.
 - That each follower would count each deposition. An election can end before a verdict has reached both, and their backoffs then diverged. A backoff now starts with the node's own verdict.
 
 **Left.** A slow leader of a shard without writes stays, since its followers do not know that their disks work. So does one whose frames each take over 200 ms to arrive.

@@ -121,14 +121,14 @@ func TestDistantZonesMoveNoLeader(t *testing.T) {
 func TestStarvedNodesKeepTheirLeaderUntilItFails(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		check := s.forbidElections()
-		// As input queues up on all nodes, frames take longer and longer, until they exceed the election timeout.
-		for _, delay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
+		// As input queues up on all nodes, frames take longer and longer. Then the leader stalls for several election timeouts.
+		for _, delay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond} {
 			s.network.fixedDelay = delay
 			s.writeFor(4*time.Second, check)
 		}
-		for range 5 {
-			s.a.pausedUntil = s.now + 1200*time.Millisecond
-			s.writeFor(4*time.Second, check)
+		for range 3 {
+			s.a.pausedUntil = s.now + 2*time.Second
+			s.writeFor(6*time.Second, check)
 		}
 		s.network.fixedDelay = 100 * time.Millisecond
 		s.setIsolated(s.a, true)

@@ -13,8 +13,10 @@ const (
 	// The comparison keeps a long distance between all nodes, or an overload of all, from making any of them late.
 	minLateTicks = 3
 	lateFactor   = 3
-	// Above maxReferenceTicks no peer is late: the others are too slow to gain from its shards, and their latencies vary tenfold.
-	maxReferenceTicks = 6
+	// No peer is late for overloadTicks after that median has exceeded maxReferenceTicks. Overloaded nodes gain nothing
+	// from each other's shards, and their latencies vary tenfold from one second to the next.
+	maxReferenceTicks = 4
+	overloadTicks     = 3 * ticksPerSecond
 	// A peer is slow once it has been late for slowScoreLimit more ticks than it has not. Ticks at twice that latency count twice.
 	slowScoreLimit = 30
 	// maxHoldTicks is how long the answer to a probe waits for a heartbeat or a response whose frame it can share.
@@ -50,6 +52,8 @@ type latencyMonitor struct {
 	probeCount  uint64
 	// commonTicks is the mean over time of the median peer's latency.
 	commonTicks float64
+	// overloadExpiry is the tick until which no peer is late.
+	overloadExpiry uint64
 	// referenceTicks is scratch space for the latencies of all measured peers.
 	referenceTicks []float64
 }
@@ -273,6 +277,9 @@ func (m *latencyMonitor) measureLateness(p *peerLatency) uint64 {
 	// A late peer is above the median, so the lower median of the others has this index.
 	medianTicks := m.referenceTicks[(len(m.referenceTicks)-2)/2]
 	if medianTicks > maxReferenceTicks {
+		m.overloadExpiry = m.now + overloadTicks
+	}
+	if m.now < m.overloadExpiry {
 		return 0
 	}
 	return min(p.estimateLatency(m.now)/(m.findLatencyFloor()+uint64(lateFactor*medianTicks)), 2)
