@@ -242,6 +242,7 @@ func TestReplicaRebuiltFromSegmentsRecognizesRetries(t *testing.T) {
 		s.a.wipeDisk()
 		s.runFor(time.Second)
 		s.waitUntil("the rebuilt replica leads", func() bool { return s.findLeader(0) == s.a })
+		s.waitUntil("it has applied its first entry", func() bool { return s.findStatus(s.a).AppliedIndex == s.findStatus(s.a).LastIndex })
 		for _, b := range s.batches {
 			s.send(b, s.a)
 		}
