@@ -54,6 +54,7 @@ Bold runs were worse. On `fleet` the merges and the rollups gained about a fifth
 
 - Copying eight consecutive timestamps at a time for a column with few gaps: 0.49 to 0.60 ns per value against 0.31 to 0.52 for the plain gather.
 - Decoding the rows of a small block row by row, with the last string kept in a word: 0.93 s of the profile against 0.62. `OK (0x0)` takes ten bytes with its header.
+- Comparing that string a word at a time instead of by a call per row: 0.55 s against 0.44.
 - Wrong guess: that the linear decoder waited for its stores. Each value waits for a multiplication, two additions and a shift, which is 6 cycles. It remains a third of a scan, and less needs another predictor.
 
 ## What is left
