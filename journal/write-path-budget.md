@@ -67,5 +67,6 @@ Skipping the tables of an empty final gzip block removes 6 in the profile.
 `CompactFloat` was 17 of that parsing. Without branches in its removal of zeros, its benchmark takes 15 ns instead of 29 to 34. The Go client calls it too.
 
 **Not built:** appending a sample to its source's open row. An exporter lists its series by name, so consecutive samples have different sources, and a refusal must still name single series ([joined-rows.md](joined-rows.md)). It could save at most the 42.
+A short cut for one-value rows in the joiner changed nothing in `BenchmarkWriteRemote` (1.05, 0.98 and 1.07 times), and was not kept.
 
 Two sequential clients on an idle cluster have a median of 1.2 ms, and a p99 of 6.4.
