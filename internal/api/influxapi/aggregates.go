@@ -2,7 +2,6 @@ package influxapi
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -189,11 +188,7 @@ func (s *selection) reduceRows(calls []*aggregateCall, read func(*rowScan) error
 			if err := finishBucket(owner != currentGroup); err != nil {
 				return err
 			}
-			currentGroup, bucket = owner, row.AllTime
-			if s.grid.step > 0 {
-				bucket.Min = s.grid.findStart(input.timestamp)
-				bucket.Max = max(input.timestamp, s.grid.findNextStart(bucket.Min)-1)
-			}
+			currentGroup, bucket = owner, s.grid.locateBucket(input.timestamp)
 		}
 		for index := range reducers {
 			if err := reducers[index].addRow(owner, bucket, input); err != nil {
@@ -202,13 +197,13 @@ func (s *selection) reduceRows(calls []*aggregateCall, read func(*rowScan) error
 		}
 		return nil
 	}
-	fields := maps.Clone(s.fieldSlots)
-	if s.condition == nil && !s.hasSoleSelector() {
-		maps.DeleteFunc(fields, func(name string, _ int) bool {
+	fields := s.listFields()
+	if s.condition == nil && s.filters == nil && !s.hasSoleSelector() {
+		fields = slices.DeleteFunc(fields, func(name string) bool {
 			return !slices.ContainsFunc(calls, func(call *aggregateCall) bool { return call.field == name })
 		})
 	}
-	if err := read(&rowScan{selection: s, fields: slices.Collect(maps.Keys(fields)), consume: consume}); err != nil {
+	if err := read(&rowScan{selection: s, fields: fields, consume: consume}); err != nil {
 		return err
 	}
 	if err := finishBucket(true); err != nil {

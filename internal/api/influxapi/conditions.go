@@ -107,13 +107,18 @@ func convertCondition(condition influxql.Expr, maxCount int) (selectors selector
 		switch err = cmp.Or(leftErr, rightErr); {
 		case condition.Op == influxql.OR && len(left)+len(right) <= maxCount:
 			return append(left, right...), isLeftExact && isRightExact, err
-		case condition.Op == influxql.AND && len(left)*len(right) <= maxCount && countMatchers(left)*len(right)+countMatchers(right)*len(left) <= 16*maxSelectorCount:
+		case condition.Op == influxql.AND && canIntersect(left, right, maxCount):
 			return intersectSelectors(left, right), isLeftExact && isRightExact, err
 		case condition.Op == influxql.AND:
 			return left, false, err
 		}
 	}
 	return everything, false, err
+}
+
+// canIntersect reports whether the intersection of a and b has at most maxCount selectors, of a moderate size.
+func canIntersect(a, b selectorUnion, maxCount int) bool {
+	return len(a)*len(b) <= maxCount && countMatchers(a)*len(b)+countMatchers(b)*len(a) <= 16*maxSelectorCount
 }
 
 func countMatchers(selectors selectorUnion) (count int) {

@@ -59,6 +59,13 @@ func TestValuesAndTies(t *testing.T) {
 			{"SELECT tied" + from + " GROUP BY turbine SLIMIT 1 SOFFSET 1", `"series":[{"name":"m","tags":{"turbine":"b"},"columns":["time","tied"],"values":[[10,3]]}]}`},
 		})
 	}
+	f.requireAnswers(t, [][2]string{
+		{"SELECT first(tied), count(tied) FROM m WHERE tied < 3", `[[0,2,2]]`},
+		{"SELECT sum(large) FROM m WHERE large > 1152921504606846976", `[[0,3458764513820540931]]`},
+		{"SELECT count(unsigned) FROM m WHERE unsigned > -1", `[[0,3]]`},
+		{"SELECT last(mixed) FROM m WHERE special = 4", `[[2,"N/A"]]`},
+		{"SELECT special FROM m WHERE mixed != 1", `"values":[[1,null]]`},
+	})
 }
 
 func TestUnsupportedQueriesAreRefusedByName(t *testing.T) {

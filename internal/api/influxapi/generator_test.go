@@ -84,7 +84,7 @@ func (g *generator) makeTagCondition() string {
 
 func (g *generator) makeFieldCondition() string {
 	return g.pickText(`power > 300`, `code <= 5`, `code != 3`, `speed < 100.5`, `state = 'run'`, `state =~ /o/`, `state != 'stop'`, `online = true`, `online = false`, `online != true`,
-		`power > speed`, `power * 2 + code > 500`, `abs(power) < 150`, `(code > 20 OR farm = 'north')`, `(power < 0 OR speed > 200)`)
+		`power > 0 AND code < 20 AND power <= 600.5`, `code = 3`, `absent > 0`, `power > speed`, `power * 2 + code > 500`, `abs(power) < 150`, `(code > 20 OR farm = 'north')`, `(power < 0 OR speed > 200)`)
 }
 
 func (g *generator) formatInstant(instant time.Time) string {

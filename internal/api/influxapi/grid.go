@@ -44,6 +44,9 @@ func (g *bucketGrid) alignTimestamp(timestamp, zoneOffset int64) int64 {
 // findStart returns the start of the bucket of timestamp. A bucket starts when the local clock first reaches its boundary, so one that
 // contains a change of that clock is longer or shorter than step. If step does not exceed the change, a repeated time has buckets of its own.
 func (g *bucketGrid) findStart(timestamp int64) int64 {
+	if g.step == 0 {
+		return row.AllTime.Min
+	}
 	if g.location == nil {
 		return g.alignTimestamp(timestamp, 0)
 	}
@@ -66,6 +69,15 @@ func (g *bucketGrid) findStart(timestamp int64) int64 {
 		return earlier
 	}
 	return max(start, changeTimestamp)
+}
+
+// locateBucket returns the bucket of timestamp.
+func (g *bucketGrid) locateBucket(timestamp int64) row.TimeRange {
+	if g.step == 0 {
+		return row.AllTime
+	}
+	start := g.findStart(timestamp)
+	return row.TimeRange{Min: min(timestamp, start), Max: max(timestamp, g.findNextStart(start)-1)}
 }
 
 // findNextStart returns the start of the bucket after the one that begins at start, or math.MaxInt64.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
@@ -28,6 +29,19 @@ type column struct {
 	timestamps []int64
 	values     codec.Column
 	position   int
+}
+
+// minPooledReadings is the length from which a column probably grows further, and so gains from used buffers.
+const minPooledReadings = 512
+
+var columnPool sync.Pool
+
+// adoptPooledBuffers requires an empty column.
+func (c *column) adoptPooledBuffers() {
+	if pooled, isFound := columnPool.Get().(*column); isFound {
+		c.timestamps, c.values = pooled.timestamps[:0], pooled.values
+		c.values.Reset()
+	}
 }
 
 func (c *column) readValue(index int) value {
@@ -64,6 +78,28 @@ type batch struct {
 
 func (s *selection) newBatch() *batch {
 	return &batch{selection: s, reservation: s.service.NewReservation()}
+}
+
+func (b *batch) release() {
+	for _, current := range b.sources {
+		for _, used := range current.columns {
+			if cap(used.timestamps) >= minPooledReadings {
+				columnPool.Put(new(used))
+			}
+		}
+	}
+	b.reservation.Release()
+}
+
+func (b *batch) visitColumns(visit func(*group, *column) error) error {
+	for _, current := range b.sources {
+		for index := range current.columns {
+			if err := visit(current.group, &current.columns[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (b *batch) reserveBytes(sizeBytes int) error {

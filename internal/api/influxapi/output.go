@@ -60,11 +60,11 @@ func (s *selection) writeResult(sink resultSink) error {
 	if slices.ContainsFunc(s.statement.Fields, needsEarlierInput) {
 		times = s.extendRange(1)
 	}
-	scan := &rowScan{selection: s, fields: slices.Collect(maps.Keys(s.fieldSlots)), consume: output.writeFrame, isLimited: s.statement.Limit > 0}
+	scan := &rowScan{selection: s, fields: s.listFields(), consume: output.writeFrame, isLimited: s.statement.Limit > 0}
 	switch {
 	case s.depth > 0 || len(s.transformations) > 0: // A value that is computed from readings must not silently lack expired ones.
 		return scan.readRetained(times)
-	case s.subqueries == nil && s.condition == nil && s.orderMask != 0 && s.statement.Limit == 1 && s.statement.Offset == 0:
+	case s.subqueries == nil && s.condition == nil && s.filters == nil && s.orderMask != 0 && s.statement.Limit == 1 && s.statement.Offset == 0:
 		return scan.readLatest(times)
 	}
 	return scan.readRange(times)

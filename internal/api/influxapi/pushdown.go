@@ -3,7 +3,6 @@ package influxapi
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -14,12 +13,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
-const (
-	// maxExactInteger bounds the sums of integers that a float64 holds exactly.
-	maxExactInteger = 1 << 53
-	summaryBytes    = 256
-)
-
 // shardFunctions holds the aggregates that derive from what the shards compute.
 var shardFunctions = map[string][]aggregate.Function{
 	"count": {aggregate.FunctionCount}, "sum": {aggregate.FunctionSum}, "mean": {aggregate.FunctionMean}, "stddev": {aggregate.FunctionStddev},
@@ -27,17 +20,18 @@ var shardFunctions = map[string][]aggregate.Function{
 	"first": {aggregate.FunctionFirst}, "last": {aggregate.FunctionLast},
 }
 
-// pushAggregates computes on the shards those of calls for which that gives the same answer, and returns the others.
+// pushAggregates computes those of calls that need no rows, on the shards unless there are filters. It returns the others.
 func (s *selection) pushAggregates(calls []*aggregateCall, times row.TimeRange) (remaining []*aggregateCall, err error) {
 	if s.subqueries != nil || s.condition != nil || len(s.selectors) == 0 {
 		return calls, nil
 	}
 	if s.hasSoleSelector() && shardFunctions[calls[0].function] != nil && !calls[0].isCast {
 		isExtreme := calls[0].function == "min" || calls[0].function == "max"
-		if s.grid.step == 0 && isExtreme {
+		needsTimestamp := s.grid.step == 0 && isExtreme
+		if needsTimestamp && s.filters == nil {
 			return s.pushExtreme(calls[0], times)
 		}
-		if s.hasPlainFields {
+		if needsTimestamp || s.hasPlainFields {
 			return calls, nil
 		}
 	}
@@ -53,7 +47,7 @@ func (s *selection) pushAggregates(calls []*aggregateCall, times row.TimeRange) 
 		return remaining, nil
 	}
 	// The shards cache latest readings, but those do not cover expired ones.
-	isLatest := s.grid.step == 0 && !slices.ContainsFunc(pushed, func(call *aggregateCall) bool { return call.function != "last" })
+	isLatest := s.grid.step == 0 && s.filters == nil && !slices.ContainsFunc(pushed, func(call *aggregateCall) bool { return call.function != "last" })
 	if isLatest && aggregate.CheckReadingsRetained(s.loadFloors(), times) == nil {
 		if stringFields, err := s.pushLatest(pushed, times, false); err != nil || len(stringFields) == 0 {
 			return remaining, err
@@ -63,14 +57,14 @@ func (s *selection) pushAggregates(calls []*aggregateCall, times row.TimeRange) 
 			call.hasNumbers = false
 		}
 	}
-	inexact, err := s.pushSummaries(pushed, s.alignToRollups(times))
-	// The shards' aggregates ignore strings, so a field without any result may have those.
+	inexact, err := s.computeSummaries(pushed, times)
+	// Summaries ignore strings, so a field without any result may have those.
 	pushed = slices.DeleteFunc(pushed, func(call *aggregateCall) bool { return call.hasNumbers || !acceptsStrings(call.function) })
 	if err == nil && len(pushed) > 0 {
 		var stringFields map[string]bool
 		stringFields, err = s.pushLatest(pushed, times, true)
 		for _, call := range pushed {
-			if call.function != "last" || s.grid.step > 0 {
+			if call.function != "last" || s.grid.step > 0 || s.filters != nil {
 				s.discardPoints(call)
 				if stringFields[call.field] {
 					remaining = append(remaining, call)
@@ -146,136 +140,56 @@ func (s *selection) buildGrouping() *aggregate.Grouping {
 	return &aggregate.Grouping{Labels: append([]string{row.FieldLabel, row.MeasurementLabel}, s.dimensions...)}
 }
 
-// summaryKey names a bucket of one field of a group.
-type summaryKey struct {
-	group     *group
-	firstCall *aggregateCall
-	start     int64
-}
-
-// pushSummaries computes calls from the shards' buckets. It returns those that it cannot compute exactly.
-func (s *selection) pushSummaries(calls []*aggregateCall, times row.TimeRange) (inexact []*aggregateCall, err error) {
+// computeSummaries computes calls from summaries of buckets. It returns those that it cannot compute exactly.
+func (s *selection) computeSummaries(calls []*aggregateCall, times row.TimeRange) (inexact []*aggregateCall, err error) {
 	selectors, byField, err := s.selectFieldsOf(calls)
 	if err != nil {
 		return nil, err
 	}
-	bucketing, isFinal := s.grid.chooseBucketing(times)
+	table := &summaryTable{selection: s, callsByField: byField, partial: map[summaryKey]*rollup.Summary{}}
+	if s.filters != nil {
+		err = s.summarizeFiltered(table, times)
+	} else {
+		err = s.summarizeOnShards(table, selectors, s.alignToRollups(times))
+	}
+	if err == nil {
+		err = table.finishPoints(calls)
+	}
+	return table.inexact, err
+}
+
+func (s *selection) summarizeOnShards(table *summaryTable, selectors selectorUnion, times row.TimeRange) error {
+	bucketing, isWhole := s.grid.chooseBucketing(times)
 	aggregation := aggregate.Aggregation{Bucketing: bucketing, Grouping: s.buildGrouping()}
-	for _, call := range calls {
-		aggregation.Functions = append(aggregation.Functions, shardFunctions[call.function]...)
+	for _, calls := range table.callsByField {
+		for _, call := range calls {
+			aggregation.Functions = append(aggregation.Functions, shardFunctions[call.function]...)
+		}
 	}
 	slices.Sort(aggregation.Functions)
 	aggregation.Functions = slices.Compact(aggregation.Functions)
-	if slices.Contains(aggregation.Functions, aggregate.FunctionFirst) { // The shards would resolve a tie to the least value, and InfluxDB takes the greatest.
-		aggregation.Grouping, isFinal = nil, false
-	}
-	addSummary := func(owner *group, call *aggregateCall, start int64, summary *rollup.Summary) {
-		result, isExact := evaluateSummary(call.function, summary)
-		if !isExact && !slices.Contains(inexact, call) {
-			inexact = append(inexact, call)
-		}
-		call.hasNumbers = true
-		owner.points[call.index] = append(owner.points[call.index], point{timestamp: s.labelBucket(start, result.timestamp), value: result.value})
+	if slices.Contains(aggregation.Functions, aggregate.FunctionFirst) { // The shards would resolve a tie to the least value.
+		aggregation.Grouping, isWhole = nil, false
 	}
 	request, err := s.prepareScan(selectors, times)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	partial := map[summaryKey]*rollup.Summary{}
-	err = s.service.Aggregate(s.ctx, request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
+	return s.service.Aggregate(s.ctx, request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
 		owner, err := s.findGroup(series.Key)
-		fieldCalls := byField[string(series.Name)]
-		if !isFinal {
-			addedCount := s.mergeBuckets(partial, summaryKey{group: owner, firstCall: fieldCalls[0]}, buckets)
-			return cmp.Or(err, s.memory.Grow(addedCount*(summaryBytes+len(fieldCalls)*pointBytes)))
+		calls := table.callsByField[string(series.Name)]
+		if !isWhole {
+			for index := 0; index < len(buckets) && err == nil; index++ {
+				err = table.mergeSummary(summaryKey{owner, calls[0], s.grid.findStart(buckets[index].Start)}, &buckets[index].Summary)
+			}
+			return err
 		}
-		for _, call := range fieldCalls {
+		for _, call := range calls {
 			owner.points[call.index] = slices.Grow(owner.points[call.index], len(buckets))
 			for index := range buckets {
-				addSummary(owner, call, buckets[index].Start, &buckets[index].Summary)
+				table.addPoint(owner, call, buckets[index].Start, &buckets[index].Summary)
 			}
 		}
-		return cmp.Or(err, s.memory.Grow(len(buckets)*len(fieldCalls)*pointBytes))
+		return cmp.Or(err, s.memory.Grow(len(buckets)*len(calls)*pointBytes))
 	})
-	if err != nil {
-		return nil, err
-	}
-	for key, summary := range partial {
-		for _, call := range byField[key.firstCall.field] {
-			addSummary(key.group, call, key.start, summary)
-		}
-	}
-	for _, call := range inexact {
-		s.discardPoints(call)
-	}
-	for _, current := range s.groups {
-		for index := 0; index < len(calls) && err == nil && (!isFinal || s.orderMask != 0); index++ {
-			points := current.points[calls[index].index]
-			slices.SortFunc(points, func(a, b point) int { return cmp.Compare(a.timestamp^s.orderMask, b.timestamp^s.orderMask) })
-			err = s.chargeWork(len(points))
-		}
-	}
-	return inexact, err
-}
-
-// mergeBuckets adds buckets to those of the grid in partial, and returns the number of new entries.
-func (s *selection) mergeBuckets(partial map[summaryKey]*rollup.Summary, key summaryKey, buckets []aggregate.Bucket) (addedCount int) {
-	for index := range buckets {
-		added := &buckets[index].Summary
-		if s.grid.step > 0 {
-			key.start = s.grid.findStart(buckets[index].Start)
-		}
-		merged := partial[key]
-		if merged == nil {
-			partial[key] = new(*added)
-			addedCount++
-			continue
-		}
-		if added.FirstTimestamp != merged.FirstTimestamp {
-			merged.Merge(added)
-			continue
-		}
-		first := merged.First
-		if compareValues(convertNumber(added.First.Kind, added.First.Bits), convertNumber(first.Kind, first.Bits)) > 0 {
-			first = added.First
-		}
-		merged.Merge(added)
-		merged.First = first
-	}
-	return addedCount
-}
-
-// evaluateSummary returns the result of function, with the timestamp of the reading for first and last.
-// isExact is false for a sum of integers that the float of a rollup may have rounded.
-func evaluateSummary(function string, summary *rollup.Summary) (result point, isExact bool) {
-	convert := func(number rollup.Number) value { return convertNumber(number.Kind, number.Bits) }
-	switch function {
-	case "count":
-		result.value = makeInteger(int64(summary.Count))
-	case "mean":
-		result.value = makeFloat(summary.Mean())
-	case "sum":
-		result.value = makeFloat(summary.Total())
-		if lowest, highest := convert(summary.Min), convert(summary.Max); lowest.kind == highest.kind && lowest.isNumber() && lowest.kind != kindFloat {
-			if float64(summary.Count)*max(-lowest.toFloat(), highest.toFloat()) >= maxExactInteger {
-				return result, false
-			}
-			if summary.Total() == math.Trunc(summary.Total()) {
-				result.value = result.value.castTo(lowest.kind)
-			}
-		}
-	case "stddev": // Of a sample, so one reading gives NaN.
-		result.value = makeFloat(summary.StandardDeviation() * math.Sqrt(float64(summary.Count)/float64(summary.Count-1)))
-	case "min":
-		result.value = convert(summary.Min)
-	case "max":
-		result.value = convert(summary.Max)
-	case "spread":
-		result.value = computeSpread(convert(summary.Min), convert(summary.Max))
-	case "first":
-		result = point{timestamp: summary.FirstTimestamp, value: convert(summary.First)}
-	default:
-		result = point{timestamp: summary.LastTimestamp, value: convert(summary.Last)}
-	}
-	return result, true
 }

@@ -244,6 +244,13 @@ func (r *reducer) appendPoint(owner *group, added point) error {
 }
 
 func comparePointValues(a, b point) int {
+	if a.value.kind == kindFloat && b.value.kind == kindFloat {
+		if left, right := math.Float64frombits(a.value.bits), math.Float64frombits(b.value.bits); left < right {
+			return -1
+		} else if left > right {
+			return 1
+		}
+	}
 	return cmp.Or(compareValues(a.value, b.value), cmp.Compare(a.timestamp, b.timestamp))
 }
 

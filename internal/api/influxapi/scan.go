@@ -26,6 +26,8 @@ type rowScan struct {
 	fields    []string
 	consume   rowConsumer
 	isLimited bool
+	// consumeUnordered, if set, replaces consume. It receives columns that have passed the filters, in any order.
+	consumeUnordered func(*group, *column) error
 }
 
 // selectFields narrows the selectors to the series of one or more fields.
@@ -71,7 +73,7 @@ func (r *rowScan) readLatest(times row.TimeRange) error {
 		return err
 	}
 	loaded := r.newBatch()
-	defer loaded.reservation.Release()
+	defer loaded.release()
 	if err := r.visitLatest(selectors, times, loaded.newCollector(math.MaxInt)); err != nil {
 		return err
 	}
@@ -178,11 +180,17 @@ func (r *rowScan) readSlice(selectors selectorUnion, times row.TimeRange, limitB
 		return result, err
 	}
 	loaded := r.newBatch()
-	defer loaded.reservation.Release()
+	defer loaded.release()
 	err = r.service.Readings(r.ctx, request, loaded.newCollector(limitBytes))
 	result.sizeBytes, result.times = loaded.sizeBytes, loaded.findTimeRange()
+	if err == nil {
+		err = loaded.applyFilters()
+	}
 	if err != nil {
 		return result, err
+	}
+	if r.consumeUnordered != nil {
+		return result, loaded.visitColumns(r.consumeUnordered)
 	}
 	if r.orderMask != 0 {
 		loaded.reverseColumns()
@@ -210,6 +218,9 @@ func (b *batch) newCollector(limitBytes int) query.ReadingsVisitor {
 			owner.columns = append(owner.columns, column{slot: b.fieldSlots[string(series.Name)]})
 			current = &owner.columns[len(owner.columns)-1]
 			addedBytes += columnBytes
+		}
+		if len(current.timestamps) == 0 && len(timestamps) >= minPooledReadings {
+			current.adoptPooledBuffers()
 		}
 		textBytes := len(current.values.Text)
 		current.timestamps = append(current.timestamps, timestamps...)

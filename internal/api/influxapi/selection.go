@@ -2,6 +2,7 @@ package influxapi
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -29,7 +30,8 @@ type selection struct {
 	// A selection reads either subqueries or the series of selectors.
 	subqueries              []*influxql.SelectStatement
 	measurements, selectors selectorUnion
-	// condition is what selectors do not express, or nil.
+	filters                 []fieldFilter
+	// condition is what neither selectors nor filters express, or nil.
 	condition evaluator
 
 	// An input row has a slot for each field and tag that the statement names.
@@ -188,8 +190,8 @@ func (s *selection) hasSoleSelector() bool {
 	return len(s.aggregates) == 1 && slices.Contains([]string{"first", "last", "min", "max", "percentile", "top", "bottom"}, s.aggregates[0].function)
 }
 
+// compileCondition divides the terms of condition among the selectors, the filters and what remains to be evaluated for each row.
 func (s *selection) compileCondition(condition influxql.Expr) (err error) {
-	isExact := condition == nil
 	if s.subqueries == nil {
 		if s.measurements, err = s.convertMeasurements(s.statement.Sources, "", false); err != nil {
 			return err
@@ -197,16 +199,45 @@ func (s *selection) compileCondition(condition influxql.Expr) (err error) {
 		if err = s.markTags(condition, s.measurements); err != nil {
 			return err
 		}
-		if s.selectors, isExact, err = convertCondition(condition, maxSelectorCount/len(s.measurements)); err != nil {
+		s.selectors = s.measurements
+	}
+	return s.compileTerm(condition)
+}
+
+func (s *selection) compileTerm(term influxql.Expr) error {
+	switch term := term.(type) {
+	case nil:
+		return nil
+	case *influxql.ParenExpr:
+		return s.compileTerm(term.Expr)
+	case *influxql.BinaryExpr:
+		if term.Op == influxql.AND {
+			return cmp.Or(s.compileTerm(term.LHS), s.compileTerm(term.RHS))
+		}
+	}
+	if s.subqueries == nil {
+		selectors, isExact, err := convertCondition(term, maxSelectorCount)
+		if err != nil {
 			return err
 		}
-		s.selectors = intersectSelectors(s.measurements, s.selectors)
+		if canIntersect(s.selectors, selectors, maxSelectorCount) {
+			s.selectors = intersectSelectors(s.selectors, selectors)
+		} else {
+			isExact = false
+		}
+		if isExact || s.compileFilter(term) {
+			return nil
+		}
 	}
-	if !isExact {
-		s.condition, err = s.compileExpression(condition, expressionScope{isCondition: true})
+	earlier := s.condition
+	added, err := s.compileExpression(term, expressionScope{isCondition: true})
+	if s.condition = added; earlier != nil {
+		s.condition = func(current *frame) value { return makeBoolean(earlier(current).isTrue() && added(current).isTrue()) }
 	}
 	return err
 }
+
+func (s *selection) listFields() []string { return slices.Collect(maps.Keys(s.fieldSlots)) }
 
 // extendRange adds stepCount buckets before the first row, from which a transformation takes its first input.
 func (s *selection) extendRange(stepCount int) row.TimeRange {

@@ -22,7 +22,7 @@ type subqueryCollector struct {
 // readSubqueries holds the results of the subqueries in memory, since their series must be regrouped.
 func (r *rowScan) readSubqueries(times row.TimeRange) error {
 	collector := &subqueryCollector{batch: r.newBatch()}
-	defer collector.reservation.Release()
+	defer collector.release()
 	for _, statement := range r.subqueries {
 		inner, err := r.compileSelection(statement, r.selection, times)
 		if err != nil {

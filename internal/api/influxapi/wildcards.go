@@ -98,7 +98,7 @@ func appendExpansion(columns influxql.Fields, column *influxql.Field, references
 }
 
 // listNames returns the fields and the sorted tag keys of the statement's sources.
-// It reads the fields only for a wildcard in the columns, and their kinds only for one in a call.
+// It reads the fields only for a wildcard in the columns, and their kinds only for one in a numeric function.
 func (x *execution) listNames(statement *influxql.SelectStatement) (fields map[string]valueKind, tags []string, err error) {
 	fields = map[string]valueKind{}
 	if subqueries := listSubqueries(statement); subqueries != nil {
@@ -122,7 +122,7 @@ func (x *execution) listNames(statement *influxql.SelectStatement) (fields map[s
 	}
 	if slices.ContainsFunc(statement.Fields, func(column *influxql.Field) bool {
 		call := findInnermostCall(column.Expr)
-		return call != nil && isWildcard(call.Args[0])
+		return call != nil && isWildcard(call.Args[0]) && !acceptsStrings(call.Name)
 	}) {
 		fields, err = x.listFieldKinds(measurements)
 		return fields, tags, err
