@@ -235,11 +235,6 @@ func (s *selection) joinAggregates(current *group, output *rowOutput) error {
 	}
 	current.points = nil
 	emptySlots := make([]value, s.slotCount)
-	for index, tag := range s.dimensions {
-		if slot, isNamed := s.tagSlots[tag]; isNamed && current.labels[index+1] != "" {
-			emptySlots[slot] = makeString(current.labels[index+1])
-		}
-	}
 	input := &frame{aggregates: make([]aggregateCell, len(cursors))}
 	for {
 		order, hasRow := int64(math.MaxInt64), false

@@ -22,8 +22,9 @@ func matchEqual(name, text string) *labels.Matcher {
 	return &labels.Matcher{Type: labels.MatchEqual, Name: name, Value: text}
 }
 
-// matchAny returns a matcher for one or more texts.
+// matchAny returns a matcher for one or more texts. It sorts them, since the shards cache results by selector.
 func matchAny(name string, texts []string) (*labels.Matcher, error) {
+	texts = slices.Compact(slices.Sorted(slices.Values(texts)))
 	if len(texts) == 1 {
 		return matchEqual(name, texts[0]), nil
 	}

@@ -108,6 +108,11 @@ func TestGeneratedQueriesMatchInfluxDB(t *testing.T) {
 				filledCount++
 			}
 		}
+		const exported = "SELECT * FROM turbine GROUP BY farm LIMIT 50; SELECT v FROM absent; SHOW TAG VALUES WITH KEY = farm"
+		actual, err := f.execute(t, Request{Text: exported, Database: database}, Format{IsCSV: true})
+		if expected := reference.post(t, "/query", url.Values{"db": {database}, "q": {exported}}, "", "application/csv"); err != nil || string(actual) != string(expected) {
+			t.Errorf("seed %d: the CSV is\n%s\nwith the error %v, expected\n%s", seed, actual, err, expected)
+		}
 		if filledCount < *queryCount*3/4 {
 			t.Errorf("seed %d: %d of %d answers have rows, expected three quarters", seed, filledCount, *queryCount)
 		}

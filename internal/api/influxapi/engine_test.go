@@ -1,6 +1,8 @@
 package influxapi
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,10 +70,32 @@ func TestValuesAndTies(t *testing.T) {
 	})
 }
 
+func TestModeAndBoundParameters(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	for second, number := range []int64{9, 7, 3, 3, 7, 1, 1, 1} {
+		f.writeReading("a", "v", int64(second), row.IntValue(number))
+	}
+	f.requireAnswers(t, [][2]string{
+		{"SELECT mode(v) FROM m", "[[0,1]]"},
+		{"SELECT mode(v) FROM m WHERE time < 7s", "[[0,7]]"},
+		{"SELECT count(v) FROM m WHERE time > now() - 1h GROUP BY time(1m); SHOW DATABASES", `{"statement_id":0},{"statement_id":1,"series":[{"name":"databases","columns":["name"],"values":[["default"]]`},
+	})
+	const text = "SELECT count($field) FROM m WHERE turbine =~ $pattern AND turbine != $name AND v > $least"
+	for pattern, expected := range map[string]string{"^a": `Z",5]]`, strings.Repeat("a{1000}", 300): "regular expressions exceed the limit"} {
+		parameters := fmt.Sprintf(`{"field": {"identifier": "v"}, "pattern": {"regex": %q}, "name": "a' OR '", "least": 2}`, pattern)
+		answer, err := f.execute(t, Request{Text: text, Parameters: parameters}, Format{})
+		if actual := fmt.Sprintf("%s %v", answer, err); !strings.Contains(actual, expected) {
+			t.Errorf("the parameters %.200s gave %s, expected %s", parameters, actual, expected)
+		}
+	}
+}
+
 func TestUnsupportedQueriesAreRefusedByName(t *testing.T) {
 	f := newFixture(t, querytest.Options{})
 	f.writeReading("a", "v", 1, row.IntValue(1))
+	f.writeReading("a", "long", 1, row.StringValue(make([]byte, 10_000)))
 	f.requireAnswers(t, [][2]string{
+		{"SELECT long" + strings.Repeat(", long", 500) + " FROM m", "bytes of strings"},
 		{"SELECT holt_winters(mean(v), 1, 1) FROM m GROUP BY time(1m)", `"error":"the function holt_winters() is not supported"`},
 		{"DELETE FROM m; SELECT v FROM m", `"error":"the statement DELETE is not supported"},{"statement_id":1,"error":"not executed"}`},
 		{"CREATE USER a WITH PASSWORD 'secret'", `"the statement CREATE USER is not supported"`},
@@ -159,6 +183,30 @@ func TestLargeAnswersAreStreamedOrRefused(t *testing.T) {
 	partial, err := f.execute(t, Request{Text: text}, Format{})
 	if err == nil || len(partial) == 0 || json.Valid(partial) {
 		t.Errorf("a failure after the first piece gave %d bytes and the error %v, expected an unfinished answer and an error", len(partial), err)
+	}
+}
+
+// With two tags in every combination, the selectors of some groups match others too.
+func TestSlicesOfGroupsGiveTheSameAnswer(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	random := rand.New(rand.NewPCG(1, 1))
+	for index := range 600 {
+		key := querytest.MakeKey(row.MeasurementLabel, "m", "blade", fmt.Sprint("b.", index%30), "turbine", fmt.Sprint("t", index/30))
+		for hour := range int64(5) {
+			f.Write(key, hour*3600e9+int64(index), row.NamedField{Name: "v", Value: row.IntValue(random.Int64N(1000))})
+		}
+	}
+	for _, texts := range [][2]string{
+		{"SELECT v FROM m GROUP BY *"}, {"SELECT v FROM m GROUP BY * ORDER BY time DESC LIMIT 1"}, {"SELECT median(v) FROM m GROUP BY blade"},
+		{"SELECT max(v) FROM m WHERE time >= 0 AND time < 5h GROUP BY *", "SELECT max(v) FROM m WHERE v + 1 > 0 GROUP BY *"},
+	} {
+		f.engine.sliceBytes = maxSliceBytes
+		expected, expectedErr := f.execute(t, Request{Text: cmp.Or(texts[1], texts[0])}, Format{})
+		f.engine.sliceBytes = 24 << 10
+		actual, err := f.execute(t, Request{Text: texts[0]}, Format{})
+		if err != nil || expectedErr != nil || !bytes.Equal(actual, expected) || !bytes.Contains(actual, []byte("b.29")) {
+			t.Errorf("%s returned %.300s, %v, expected %.300s, %v", texts[0], actual, err, expected, expectedErr)
+		}
 	}
 }
 

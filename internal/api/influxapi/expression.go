@@ -80,9 +80,7 @@ func (s *selection) compileReference(reference *influxql.VarRef, scope expressio
 	} else if !scope.isCondition && !scope.isAggregated {
 		s.hasPlainFields = true
 	}
-	isColumn := slices.ContainsFunc(s.subqueries, func(subquery *influxql.SelectStatement) bool {
-		return slices.Contains(subquery.ColumnNames()[1:], reference.Val)
-	})
+	isColumn := s.subqueryColumns[reference.Val]
 	if !isColumn && (reference.Type == influxql.Tag || s.subqueries != nil) {
 		slot := s.allocateSlot(s.tagSlots, reference.Val)
 		if scope.isCondition {

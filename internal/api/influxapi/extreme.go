@@ -35,7 +35,10 @@ func (s *selection) pushExtreme(call *aggregateCall, times row.TimeRange) (remai
 		return nil, err
 	}
 	step := s.chooseSearchStep(times)
-	aggregation := aggregate.Aggregation{Bucketing: aggregate.Bucketing{Step: step}, Functions: shardFunctions[call.function], Grouping: s.buildGrouping()}
+	aggregation := aggregate.Aggregation{Bucketing: aggregate.Bucketing{Step: step}, Functions: shardFunctions[call.function]}
+	if len(s.dimensions) == 0 { // The service would hold all buckets of many groups, whereas it streams those of series.
+		aggregation.Grouping = s.buildGrouping()
+	}
 	extremes, ranking := map[*group]point{}, reducer{call: call}
 	err = s.service.Aggregate(s.ctx, request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
 		owner, err := s.findGroup(series.Key)
@@ -67,9 +70,14 @@ func (s *selection) pushExtreme(call *aggregateCall, times row.TimeRange) (remai
 			}
 			continue
 		}
-		for groups := range slices.Chunk(groupsByStart[start], max(1, maxSelectorCount/len(allSelectors))) {
-			s.selectors = s.selectGroups(allSelectors, groups)
-			if err := s.reduceRows(calls, func(scan *rowScan) error { return scan.readRetained(bucket) }); err != nil {
+		for groups := range slices.Chunk(groupsByStart[start], s.countGroupsPerRead()) {
+			err := s.reduceRows(calls, func(scan *rowScan) (err error) {
+				if s.selectors, err = scan.restrictToGroups(allSelectors, groups); err != nil {
+					return err
+				}
+				return scan.readRetained(bucket)
+			})
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -104,6 +104,9 @@ func (s *selection) findAbsentValue(call *aggregateCall) (value, error) {
 	}
 	if call.absentValue == nil {
 		absent := s.convertFillValue()
+		if call.function == "count" {
+			absent = absent.castTo(kindInteger)
+		}
 		if s.subqueries == nil {
 			names, err := s.listLabelValues(narrowSelectors(s.measurements, matchEqual(row.FieldLabel, call.field)), row.AllTime, row.FieldLabel)
 			if err != nil {

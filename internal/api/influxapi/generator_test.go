@@ -196,7 +196,7 @@ var (
 func (g *generator) makeSelect() string {
 	byTags := g.pickOption(0.5, " GROUP BY "+g.makeTagGrouping())
 	pickField := func() string { return g.pickText("power", "speed", "code") }
-	switch g.IntN(12) {
+	switch g.IntN(15) {
 	case 0:
 		return "SELECT " + g.makeColumns(pickField) + g.pickOption(0.3, ", state", ", turbine", ", online, farm::tag") + g.makeFrom() + g.makeWhere(false) + byTags + g.makeTail()
 	case 1:
@@ -218,6 +218,15 @@ func (g *generator) makeSelect() string {
 		return "SELECT " + columns + " FROM turbine" + g.makeWhere(true) + g.pickOption(0.5, " GROUP BY "+g.makeInterval())
 	case 7, 8:
 		return "SELECT " + g.makeColumns(func() string { return g.makeTransformation(g.makeAggregate()) }) + g.makeFrom() + g.makeWhere(true) + g.makeTimeGrouping() + g.makeTail()
+	case 10:
+		columns := g.pickText("max(power), turbine", "last(speed), state", "min(power), code", "mean(power), difference(max(code))", "derivative(mean(*))")
+		fill := g.pickOption(0.5, " fill(none)")
+		if g.IntN(4) == 0 {
+			columns, fill = "count(speed), sum(code), mean(power)", " fill(2.5)"
+		}
+		return "SELECT " + columns + " FROM turbine" + g.makeWhere(true) + " GROUP BY " + g.makeInterval() + g.pickOption(0.3, ", turbine") + fill
+	case 11:
+		return "SELECT " + g.pickText("power", "mean(power)") + g.makeFrom() + " GROUP BY turbine" + g.pickOption(0.5, " LIMIT 2") + g.pickText(" SLIMIT 2", " SLIMIT 3 SOFFSET 1")
 	case 9:
 		return g.makeNestedQuery()
 	}

@@ -80,10 +80,13 @@ func (s *selection) newBatch() *batch {
 	return &batch{selection: s, reservation: s.service.NewReservation()}
 }
 
+// release keeps the buffers of about one slice for later ones.
 func (b *batch) release() {
+	pooledBytes := 0
 	for _, current := range b.sources {
 		for _, used := range current.columns {
-			if cap(used.timestamps) >= minPooledReadings {
+			pooledBytes += cap(used.timestamps)*readingBytes + cap(used.values.Text)
+			if cap(used.timestamps) >= minPooledReadings && pooledBytes <= 2*b.sliceBytes {
 				columnPool.Put(new(used))
 			}
 		}

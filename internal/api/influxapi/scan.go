@@ -23,31 +23,43 @@ var errSliceFull = errors.New("the readings exceed the size of a slice")
 // merged in memory. If they exceed a slice, they are read again: some groups at a time, and a large group by time.
 type rowScan struct {
 	*selection
-	fields    []string
-	consume   rowConsumer
-	isLimited bool
+	fields     []string
+	consume    rowConsumer
+	isLimited  bool
+	onlyGroups map[*group]bool // Nil means all.
 	// consumeUnordered, if set, replaces consume. It receives columns that have passed the filters, in any order.
 	consumeUnordered func(*group, *column) error
 }
 
 // selectFields narrows the selectors to the series of one or more fields.
 func (s *selection) selectFields(fields []string) (selectorUnion, error) {
-	slices.Sort(fields) // The shards cache results by selector.
-	matcher, err := matchAny(row.FieldLabel, slices.Compact(fields))
+	matcher, err := matchAny(row.FieldLabel, fields)
 	return narrowSelectors(s.selectors, matcher), err
 }
 
-// selectGroups narrows selectors to the series of groups.
-func (s *selection) selectGroups(selectors selectorUnion, groups []*group) selectorUnion {
-	union := make(selectorUnion, len(groups))
-	for index, current := range groups {
-		union[index] = []*labels.Matcher{matchEqual(row.MeasurementLabel, current.labels[0])}
-		for dimension, tag := range s.dimensions {
-			union[index] = append(union[index], matchEqual(tag, current.labels[dimension+1]))
-		}
+// restrictToGroups makes the scan skip all other groups, and returns selectors that match few of those.
+func (r *rowScan) restrictToGroups(selectors selectorUnion, groups []*group) (selectorUnion, error) {
+	r.onlyGroups = map[*group]bool{}
+	for _, current := range groups {
+		r.onlyGroups[current] = true
 	}
-	return intersectSelectors(selectors, union)
+	var matchers []*labels.Matcher
+	for index, name := range append([]string{row.MeasurementLabel}, r.dimensions...) {
+		var texts []string
+		for _, current := range groups {
+			texts = append(texts, current.labels[index])
+		}
+		matcher, err := matchAny(name, texts)
+		if err != nil {
+			return nil, err
+		}
+		matchers = append(matchers, matcher)
+	}
+	return narrowSelectors(selectors, matchers...), nil
 }
+
+// countGroupsPerRead bounds the size of the selectors of restrictToGroups.
+func (s *selection) countGroupsPerRead() int { return max(1, 256/len(s.selectors)) }
 
 // readRetained is readRange, but fails where retention has left only rollups.
 func (r *rowScan) readRetained(times row.TimeRange) error {
@@ -74,7 +86,9 @@ func (r *rowScan) readLatest(times row.TimeRange) error {
 	}
 	loaded := r.newBatch()
 	defer loaded.release()
-	if err := r.visitLatest(selectors, times, loaded.newCollector(math.MaxInt)); err != nil {
+	if err := r.visitLatest(selectors, times, r.newCollector(loaded, r.sliceBytes)); errors.Is(err, errSliceFull) {
+		return r.readRange(times)
+	} else if err != nil {
 		return err
 	}
 	_, err = loaded.mergeRows(r.consume)
@@ -98,15 +112,18 @@ func (r *rowScan) readRange(times row.TimeRange) error {
 	lastTimestamps := map[*group]int64{}
 	err = r.visitLatest(selectors, times, func(series *query.Series, timestamps []int64, _ *codec.Column) error {
 		owner, err := r.findGroup(series.Key)
-		if last, isKnown := lastTimestamps[owner]; !isKnown || timestamps[0] > last {
+		if last, isKnown := lastTimestamps[owner]; r.includesGroup(owner) && (!isKnown || timestamps[0] > last) {
 			lastTimestamps[owner] = timestamps[0]
 		}
 		return err
 	})
 	groups := slices.SortedFunc(maps.Keys(lastTimestamps), r.compareGroups)
 	for groupCount := 1; len(groups) > 0 && err == nil; {
-		groupCount = min(groupCount, len(groups), max(1, maxSelectorCount/len(selectors)))
-		narrowed := r.selectGroups(selectors, groups[:groupCount])
+		groupCount = min(groupCount, len(groups), r.countGroupsPerRead())
+		var narrowed selectorUnion
+		if narrowed, err = r.restrictToGroups(selectors, groups[:groupCount]); err != nil {
+			return err
+		}
 		var result sliceResult
 		if groupCount == 1 {
 			result.sizeBytes, err = r.readGroup(narrowed, row.TimeRange{Min: times.Min, Max: lastTimestamps[groups[0]]})
@@ -119,6 +136,8 @@ func (r *rowScan) readRange(times row.TimeRange) error {
 	}
 	return err
 }
+
+func (r *rowScan) includesGroup(owner *group) bool { return r.onlyGroups == nil || r.onlyGroups[owner] }
 
 func (r *rowScan) chooseSliceBytes() int {
 	if r.isLimited {
@@ -181,7 +200,7 @@ func (r *rowScan) readSlice(selectors selectorUnion, times row.TimeRange, limitB
 	}
 	loaded := r.newBatch()
 	defer loaded.release()
-	err = r.service.Readings(r.ctx, request, loaded.newCollector(limitBytes))
+	err = r.service.Readings(r.ctx, request, r.newCollector(loaded, limitBytes))
 	result.sizeBytes, result.times = loaded.sizeBytes, loaded.findTimeRange()
 	if err == nil {
 		err = loaded.applyFilters()
@@ -199,17 +218,20 @@ func (r *rowScan) readSlice(selectors selectorUnion, times row.TimeRange, limitB
 	return result, err
 }
 
-// newCollector returns a visitor that adds readings to the batch. It returns errSliceFull once they exceed limitBytes.
-func (b *batch) newCollector(limitBytes int) query.ReadingsVisitor {
+// newCollector returns a visitor that adds readings to b. It returns errSliceFull once they exceed limitBytes.
+func (r *rowScan) newCollector(b *batch, limitBytes int) query.ReadingsVisitor {
 	sources := map[string]*source{}
 	var current *column
 	ordinal := 0
 	return func(series *query.Series, timestamps []int64, values *codec.Column) (err error) {
 		addedBytes := len(timestamps) * readingBytes
 		if series.Ordinal != ordinal {
-			ordinal = series.Ordinal
+			ordinal, current = series.Ordinal, nil
 			owner := sources[string(series.Key)]
 			if owner == nil {
+				if found, err := r.findGroup(series.Key); err != nil || !r.includesGroup(found) {
+					return err
+				}
 				if owner, err = b.addSource(series.Key); err != nil {
 					return err
 				}
@@ -218,6 +240,9 @@ func (b *batch) newCollector(limitBytes int) query.ReadingsVisitor {
 			owner.columns = append(owner.columns, column{slot: b.fieldSlots[string(series.Name)]})
 			current = &owner.columns[len(owner.columns)-1]
 			addedBytes += columnBytes
+		}
+		if current == nil {
+			return nil
 		}
 		if len(current.timestamps) == 0 && len(timestamps) >= minPooledReadings {
 			current.adoptPooledBuffers()

@@ -29,6 +29,7 @@ type selection struct {
 
 	// A selection reads either subqueries or the series of selectors.
 	subqueries              []*influxql.SelectStatement
+	subqueryColumns         map[string]bool
 	measurements, selectors selectorUnion
 	filters                 []fieldFilter
 	// condition is what neither selectors nor filters express, or nil.
@@ -58,7 +59,7 @@ type group struct {
 func (x *execution) compileSelection(statement *influxql.SelectStatement, outer *selection, bounds row.TimeRange) (*selection, error) {
 	s := &selection{
 		execution: x, statement: statement, fill: statement.Fill, subqueries: listSubqueries(statement), grid: bucketGrid{location: statement.Location},
-		fieldSlots: map[string]int{}, tagSlots: map[string]int{}, groups: map[string]*group{},
+		fieldSlots: map[string]int{}, tagSlots: map[string]int{}, groups: map[string]*group{}, subqueryColumns: map[string]bool{},
 	}
 	switch {
 	case statement.Target != nil:
@@ -88,6 +89,11 @@ func (x *execution) compileSelection(statement *influxql.SelectStatement, outer 
 	s.times = row.TimeRange{Min: max(times.Min, bounds.Min), Max: min(times.Max, bounds.Max)}
 	if s.grid.step > 0 && s.times.Max == row.AllTime.Max {
 		s.times.Max = x.now.UnixNano()
+	}
+	for _, subquery := range s.subqueries {
+		for _, name := range subquery.ColumnNames()[1:] {
+			s.subqueryColumns[name] = true
+		}
 	}
 	for _, column := range statement.Fields {
 		if err := s.compileColumn(column.Expr); err != nil {

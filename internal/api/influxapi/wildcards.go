@@ -55,6 +55,11 @@ func (x *execution) expandWildcards(statement *influxql.SelectStatement) (err er
 	slices.SortStableFunc(references, func(a, b influxql.VarRef) int { return cmp.Compare(a.Val, b.Val) })
 	var columns influxql.Fields
 	for _, column := range statement.Fields {
+		if call := findInnermostCall(column.Expr); isWildcard(column.Expr) || call != nil && isWildcard(call.Args[0]) {
+			if err := x.memory.Grow(len(references) * (len(column.String()) + 8) * syntaxBytesPerByte); err != nil {
+				return err
+			}
+		}
 		if columns = appendExpansion(columns, column, references, fields); len(columns) > maxColumnCount {
 			return newInvalidError("the wildcards match more than %d columns", maxColumnCount)
 		}

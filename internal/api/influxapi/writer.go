@@ -1,16 +1,22 @@
 package influxapi
 
 import (
+	"fmt"
 	"math"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 )
 
-// pieceBytes is the size from which output is sent. A shorter answer that fails gets an error status.
-const pieceBytes = 256 << 10
+const (
+	// pieceBytes is the size from which output is sent. A shorter answer that fails gets an error status.
+	pieceBytes = 256 << 10
+	// maxRowTextBytes bounds a row, which is buffered whole.
+	maxRowTextBytes = 4 << 20
+)
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -86,6 +92,13 @@ func (w *Writer) beginSeries(header *seriesHeader) error {
 }
 
 func (w *Writer) writeRow(timestamp int64, cells []value) error {
+	textBytes := 0
+	for index := range cells {
+		textBytes += len(cells[index].text)
+	}
+	if textBytes > maxRowTextBytes {
+		return fmt.Errorf("%w: a row has %d bytes of strings, expected at most %d; select fewer columns", query.ErrLimit, textBytes, maxRowTextBytes)
+	}
 	if w.format.IsCSV {
 		w.writeCSVRow(timestamp, cells)
 	} else {
