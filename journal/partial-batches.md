@@ -58,6 +58,8 @@ The series limit, the directory limit and a shard's floor refused lines after ot
 | **Send each part as a lookup first** | Chosen. A leader takes a lookup through the floor and the series limit, and 0.5.0 does too, so it needs no format version |
 
 A limit that is reached between the lookup and the write still gives a partial write, and says so. That includes shards that each fit into a node's series memory, but not together. The cost was not measured.
+A retry said "nothing was stored" although its first attempt had stored lines, if a limit or a floor came between the two. So a refusal of a batch with an ID first looks that ID up, and a recorded batch is completed as a partial write.
+The refusal itself is not recorded, which lets the sender reuse the ID for corrected lines, and lets a delayed attempt through (`TestKnownIssueDelayedAttemptOfARejectedAtomicWriteIsStored`).
 Wrong guess: that the lookup flag could be set last. Writing the header clears the flag of the omissions, and the shard took them for malformed rows.
 
 ## A model of the answers

@@ -15,41 +15,41 @@ import (
 // errLinesRejected means that a limit has rejected lines of a request that refuses a partial write, and that nothing was stored.
 var errLinesRejected = errors.New("lines were rejected")
 
-// checkLimits returns errLinesRejected if the directory or a shard would reject a line of r.parts.
+// checkLimits is rejectUnlessRecorded if the directory or a shard would reject a line of r.parts, or this node has rejected one.
 func (r *requestState) checkLimits() error {
-	if r.invalidCount > 0 {
-		return errLinesRejected
-	}
-	for index := range r.parts {
+	for index := 0; index < len(r.parts) && r.invalidCount == 0; index++ {
 		if state := r.findState(&r.parts[index]); state.sizeBytes > MaxAtomicBytes {
 			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d with accept_partial=false; send smaller batches",
 				state.sizeBytes, state.Shard, MaxAtomicBytes)
 		}
 	}
-	if len(r.parts) <= 1 && !r.hasOmittedLines { // The write itself is refused as a whole.
+	if len(r.parts) <= 1 && !r.hasOmittedLines && r.invalidCount == 0 { // The write itself is refused as a whole.
 		return nil
 	}
 	r.releaseSlots()
-	for remaining := r.parts; len(remaining) > 0; {
+	var refusals []replica.Part
+	for remaining := r.parts; len(remaining) > 0 && r.invalidCount == 0; {
 		count := 1
 		for count < len(remaining) && sumCommandBytes(remaining[:count+1]) <= MaxAtomicBytes {
 			count++
 		}
-		if err := r.checkParts(remaining[:count]); err != nil {
+		if err := r.checkParts(remaining[:count], &refusals); err != nil {
 			return err
 		}
 		if remaining = remaining[count:]; len(remaining) > 0 {
 			r.deadline = time.Now().Add(requestTimeout)
 		}
 	}
-	if r.invalidCount > 0 {
-		return errLinesRejected
+	if len(refusals) > 0 || r.invalidCount > 0 {
+		if err := r.rejectUnlessRecorded(refusals); err != nil {
+			return err
+		}
 	}
 	return r.acquireSlot()
 }
 
-// checkParts rejects the lines of parts that their shards would refuse. It may replace a command with one that has names.
-func (r *requestState) checkParts(parts []replica.Part) error {
+// checkParts adds to refusals the checks of those parts that have refused lines. It may replace a command with one that has names.
+func (r *requestState) checkParts(parts []replica.Part, refusals *[]replica.Part) error {
 	checks := slices.Clone(parts)
 	r.setNameChecksums(checks)
 	setLookupFlags(checks, true)
@@ -61,9 +61,11 @@ func (r *requestState) checkParts(parts []replica.Part) error {
 	for index := range checks {
 		switch check := &checks[index]; check.Outcome {
 		case replica.SeriesLimit, replica.Expired:
-			r.rejectRefusedRows(check)
+			*refusals = append(*refusals, *check)
 		case replica.Absent:
-			r.reportOmittedLines(check)
+			if len(r.findState(check).omittedLines) > 0 {
+				*refusals = append(*refusals, *check)
+			}
 		case replica.Committed, replica.Omitted, replica.Conflict, replica.Invalid: // The write gets the same answer, and appends nothing.
 		default:
 			r.observeEpoch(check)
@@ -71,12 +73,31 @@ func (r *requestState) checkParts(parts []replica.Part) error {
 				return newError(Rejected, "shard %d: %s; nothing was stored, send the batch again", check.Shard, check.Reason)
 			}
 			parts[index].Command = check.Command
-			if err := r.checkParts(parts[index : index+1]); err != nil {
+			if err := r.checkParts(parts[index:index+1], refusals); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// rejectUnlessRecorded rejects the lines that refusals name, and returns errLinesRejected. If an earlier attempt has
+// reached a shard's log, "nothing was stored" would be false, so the request continues as a partial write instead.
+func (r *requestState) rejectUnlessRecorded(refusals []replica.Part) error {
+	if r.hasID {
+		if isRecorded, err := r.lookUpBatchID(); err != nil || isRecorded {
+			r.refusesPartialWrite = false
+			return err
+		}
+	}
+	for index := range refusals {
+		if refusal := &refusals[index]; refusal.Outcome == replica.Absent {
+			r.reportOmittedLines(refusal)
+		} else {
+			r.rejectRefusedRows(refusal)
+		}
+	}
+	return errLinesRejected
 }
 
 func setLookupFlags(parts []replica.Part, isLookup bool) {
@@ -87,17 +108,11 @@ func setLookupFlags(parts []replica.Part, isLookup bool) {
 	}
 }
 
-// rejectRefusedParts reports whether a limit has refused each of parts, and then rejects the lines that it names.
-func (r *requestState) rejectRefusedParts(parts []replica.Part) bool {
-	if slices.ContainsFunc(parts, func(part replica.Part) bool {
+// areAllRefused reports whether a limit has refused each of parts.
+func areAllRefused(parts []replica.Part) bool {
+	return !slices.ContainsFunc(parts, func(part replica.Part) bool {
 		return part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired
-	}) {
-		return false
-	}
-	for index := range parts {
-		r.rejectRefusedRows(&parts[index])
-	}
-	return true
+	})
 }
 
 func (r *requestState) rejectRefusedRows(part *replica.Part) {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func TestShardLimitRejectsAllLinesOfAnAtomicWrite(t *testing.T) {
@@ -74,4 +76,69 @@ func TestLimitThatIsReachedAfterTheCheckIsReportedAsAPartialWrite(t *testing.T) 
 	if !failure.IsPartial || !strings.HasPrefix(failure.Message, "partial write") || len(engine.Readings()) != 10 {
 		t.Errorf("actual %v with %d readings, expected a partial write of 10", failure, len(engine.Readings()))
 	}
+}
+
+// An answer of "nothing was stored" would make the sender write those lines again, under another ID.
+func TestRejectedRetryOfAnAtomicWriteReportsWhatItsFirstAttemptStored(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		turbineCount             int
+		failsShard, isNodesFloor bool
+	}{
+		{name: "one shard failed", turbineCount: 10, failsShard: true},
+		{name: "floor of the only shard", turbineCount: 1},
+		{name: "floor of the node", turbineCount: 10, isNodesFloor: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			isRetry := false
+			engine := &ingesttest.Engine{Intercept: func(part *replica.Part, isBackfill bool, apply func()) {
+				if header, _, _ := row.ParseBatch(part.Command); isRetry {
+					refuseTimestampOne(part, isBackfill, apply)
+				} else if test.failsShard && !header.IsLookup {
+					part.Outcome = replica.Committed
+					if refuseTimestampOne(part, isBackfill, apply); part.Outcome == replica.Expired {
+						part.Outcome = replica.Rejected
+					}
+				} else {
+					apply()
+				}
+			}}
+			writer := newTestWriter(engine)
+			write := func() error {
+				request := newRequestWithID("id", formatTurbineLines(test.turbineCount, 1, 5)+"m,turbine=t0 v=1i 1\n")
+				request.RefusesPartialWrite = true
+				return writer.WriteLines(request)
+			}
+			if err := write(); (err != nil) != test.failsShard || len(engine.Readings()) == 0 {
+				t.Fatalf("the first attempt returned %v and stored %d readings, expected some", err, len(engine.Readings()))
+			}
+			isRetry = true
+			if test.isNodesFloor {
+				writer.config.RetentionFloor = func() int64 { return 2 }
+			}
+			failure := requireClass(t, write(), Invalid)
+			if !failure.IsPartial || len(failure.Lines) != 1 || len(engine.Readings()) < test.turbineCount {
+				t.Errorf("actual %v with %d readings, expected a partial write of at least %d", failure, len(engine.Readings()), test.turbineCount)
+			}
+			requireNoMemoryHeld(t, writer)
+		})
+	}
+}
+
+// The same request without accept_partial=false records its refusal.
+func TestKnownIssueDelayedAttemptOfARejectedAtomicWriteIsStored(t *testing.T) {
+	engine := &ingesttest.Engine{SeriesLimit: 1}
+	writer := newTestWriter(engine)
+	write := func() error {
+		request := newRequestWithID("id", "m,turbine=t0 a=1,b=1 5\n")
+		request.RefusesPartialWrite = true
+		return writer.WriteLines(request)
+	}
+	requireClass(t, write(), Invalid)
+	engine.SeriesLimit = 2
+	var err error
+	if write() == nil {
+		err = errors.New("a second attempt was stored, expected the refusal of the first to be final")
+	}
+	knownissue.ExpectFailure(t, err)
 }

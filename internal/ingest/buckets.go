@@ -61,13 +61,21 @@ func (r *requestState) isBatchRecorded() (isRecorded bool, err error) {
 	if err := r.routeRows(); err != nil {
 		return false, err
 	}
+	r.slot.Release()
+	if isRecorded, err = r.lookUpBatchID(); err != nil {
+		return false, err
+	}
+	return isRecorded, r.acquireSlot()
+}
+
+// lookUpBatchID reports whether the shard of one of r.destinations has applied r.key. The request must hold no CPU slot.
+func (r *requestState) lookUpBatchID() (isRecorded bool, err error) {
 	lookups := make([]replica.Part, len(r.destinations))
 	for index := range lookups {
 		state := &r.destinations[index]
 		header := row.BatchHeader{Key: state.DeriveBatchKey(r.key), HasID: true, Epoch: state.epoch, IsLookup: true}
 		lookups[index] = replica.Part{Shard: state.Shard, Command: row.AppendBatchHeader(nil, header)}
 	}
-	r.slot.Release()
 	r.writer.config.Engine.Write(lookups, r.deadline, r.isBackfill())
 	for index := range lookups {
 		switch lookup := &lookups[index]; lookup.Outcome {
@@ -79,8 +87,5 @@ func (r *requestState) isBatchRecorded() (isRecorded bool, err error) {
 			err = newError(Rejected, "shard %d: %s; nothing was stored, send the batch again", lookup.Shard, lookup.Reason)
 		}
 	}
-	if err != nil {
-		return false, err
-	}
-	return isRecorded, r.acquireSlot()
+	return isRecorded, err
 }

@@ -78,8 +78,10 @@ func (r *requestState) submitParts() error {
 		r.writeParts(pending)
 		detachOmissions(pending)
 		r.learnResolutions(pending)
-		if r.refusesPartialWrite && tally == (outcomeTally{}) && r.rejectRefusedParts(pending) {
-			return errLinesRejected
+		if r.refusesPartialWrite && tally == (outcomeTally{}) && areAllRefused(pending) {
+			if err := r.rejectUnlessRecorded(pending); err != nil {
+				return err
+			}
 		}
 		retries := pending[:0]
 		for index := range pending {

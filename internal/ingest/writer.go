@@ -259,7 +259,8 @@ func (r *requestState) writeParsedRows(request *Request, protocol Protocol, prec
 	if err != nil {
 		return err
 	}
-	if r.refusesPartialWrite && r.invalidCount > 0 {
+	mayHaveStoredLines := r.hasID && r.requiredFloor != math.MinInt64 // An earlier attempt can precede the floor.
+	if r.refusesPartialWrite && r.invalidCount > 0 && !mayHaveStoredLines {
 		return r.reportRejections(request, false)
 	}
 	r.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.

@@ -288,7 +288,7 @@ func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHea
 			return
 		}
 	}
-	if header.IsLookup { // Only a peer of 0.5.0 sends one.
+	if header.IsLookup {
 		h.answer(g, p, Absent, nil)
 		return
 	}
