@@ -44,11 +44,11 @@ func TestBackupSucceedsAfterTheDeletionThatItsErrorNames(t *testing.T) {
 	engine.applyCommand(store.EncodeRetention(segment.Day, math.MinInt64))
 	requireNoError(t, errors.Join(engine.Flush(t.Context(), 0), engine.store.Compact(t.Context())))
 	_, err := newDirectory(memfs.New()).Create(t.Context(), engine.buildOptions(nil))
-	selectors, times := engine.store.FindDamageDeletion()
-	if !errors.Is(err, store.ErrCorruption) || len(selectors) == 0 || !strings.Contains(err.Error(), "sensorlog delete '"+selectors[0]) {
-		t.Fatalf("Create returned %v, expected ErrCorruption with a deletion of %v", err, selectors)
+	deletions := engine.store.FindDamageDeletions()
+	if !errors.Is(err, store.ErrCorruption) || len(deletions) != 1 || !strings.Contains(err.Error(), "sensorlog delete '"+deletions[0].Selectors[0]) {
+		t.Fatalf("Create returned %v, expected ErrCorruption with a deletion of %v", err, deletions)
 	}
-	command, err := store.EncodeDeletion(selectors, times)
+	command, err := store.EncodeDeletion(deletions[0].Selectors, deletions[0].Times)
 	requireNoError(t, err)
 	deletion := engine.store.NewDeletion(command)
 	requireNoError(t, deletion.Resolve(t.Context()))

@@ -3,68 +3,99 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
 )
 
-// maxRemedySources limits the length of one command. Once that has run, the next error names the following sources.
-const maxRemedySources = 20
+// maxRemedyRanges limits the length of one error. Once its commands have run, the next error names the following ranges.
+const maxRemedyRanges = 20
 
-// FindDamageDeletion returns the deletion after which a damaged segment is rewritten without its unreadable blocks, or no selectors.
+// DamageDeletion holds the arguments of EncodeDeletion.
+type DamageDeletion struct {
+	Selectors []string
+	Times     row.TimeRange
+}
+
+// FindDamageDeletions returns the deletions after which a damaged segment is rewritten without its unreadable blocks.
 // Dropping those blocks without a deletion would change answers silently, and bring back the values that they overwrote.
 // It reads the whole segment.
-func (s *Store) FindDamageDeletion() (selectors []string, times row.TimeRange) {
+func (s *Store) FindDamageDeletions() (deletions []DamageDeletion) {
 	snapshot := s.pinDurable()
 	defer snapshot.Release()
 	current := snapshot.state.Version
 	for _, stored := range current.Segments {
-		if !stored.Damaged() {
+		if !stored.Damaged() || len(deletions) > 0 {
 			continue
 		}
-		sources, times, err := merge.FindUnreadableBlocks(current, stored, maxRemedySources)
-		if err != nil || len(sources) == 0 {
+		ranges, err := merge.FindUnreadableBlocks(current, stored, maxRemedyRanges)
+		if err != nil {
 			continue
 		}
-		for _, source := range sources {
-			var matchers []string
-			_ = row.VisitLabels(snapshot.Catalog().SourceKey(source), func(name, value []byte) { // The catalog has validated the key.
-				matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, string(name), string(value)).String())
-			})
-			selectors = append(selectors, "{"+strings.Join(matchers, ",")+"}")
+		for _, unreadable := range ranges {
+			times := unreadable.Times
+			if floor := s.ReadingsFloor(); times.Min < floor { // Only whole days can be deleted there.
+				times = segment.Union(times, segment.Widen(segment.Intersect(times, segment.Before(floor)), segment.Day))
+			}
+			// Sources share only an equal range, because the union of two would include readable blocks.
+			index := slices.IndexFunc(deletions, func(other DamageDeletion) bool { return other.Times == times })
+			if index < 0 {
+				index, deletions = len(deletions), append(deletions, DamageDeletion{Times: times})
+			}
+			deletions[index].Selectors = append(deletions[index].Selectors, formatExactSelector(snapshot.Catalog(), unreadable.Source))
 		}
-		if times.Min < s.ReadingsFloor() { // Only whole days can be deleted there.
-			times = segment.Widen(times, segment.Day)
-		}
-		return selectors, times
 	}
-	return nil, segment.NoTime
+	return deletions
 }
 
-// addDamageRemedy appends the command of FindDamageDeletion to an ErrCorruption.
+// formatExactSelector returns a selector that matches no other source of names. It always excludes other buckets,
+// whose sources may be on other shards.
+func formatExactSelector(names *catalog.Catalog, source row.SourceID) string {
+	values := map[string]string{row.BucketLabel: ""}
+	names.VisitLabelNames(func(name string) { values[name] = "" })
+	delete(values, row.FieldLabel)
+	_ = row.VisitLabels(names.SourceKey(source), func(name, value []byte) { values[string(name)] = string(value) }) // The catalog has validated the key.
+	var matchers []string
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, name, values[name]).String())
+	}
+	return "{" + strings.Join(matchers, ",") + "}"
+}
+
+func (d DamageDeletion) formatCommand() string {
+	command := "sensorlog delete"
+	for _, selector := range d.Selectors {
+		command += " '" + strings.ReplaceAll(selector, "'", `'\''`) + "'"
+	}
+	if d.Times.Min > math.MinInt64 {
+		command += " --start " + time.Unix(0, d.Times.Min).UTC().Format(time.RFC3339Nano)
+	}
+	if d.Times.Max < math.MaxInt64 {
+		command += " --end " + time.Unix(0, d.Times.Max+1).UTC().Format(time.RFC3339Nano)
+	}
+	return command
+}
+
+// addDamageRemedy appends the commands of FindDamageDeletions to an ErrCorruption.
 func (s *Store) addDamageRemedy(err error) error {
 	if !errors.Is(err, ErrCorruption) {
 		return err
 	}
-	selectors, times := s.FindDamageDeletion()
-	if len(selectors) == 0 {
+	var commands []string
+	for _, deletion := range s.FindDamageDeletions() {
+		commands = append(commands, deletion.formatCommand())
+	}
+	if len(commands) == 0 {
 		return err
 	}
-	command := "sensorlog delete"
-	for _, selector := range selectors {
-		command += " '" + strings.ReplaceAll(selector, "'", `'\''`) + "'"
-	}
-	if times.Min > math.MinInt64 {
-		command += " --start " + time.Unix(0, times.Min).UTC().Format(time.RFC3339Nano)
-	}
-	if times.Max < math.MaxInt64 {
-		command += " --end " + time.Unix(0, times.Max+1).UTC().Format(time.RFC3339Nano)
-	}
-	return fmt.Errorf("%w. If no replica or backup is intact, this previews the deletion that gives up the unreadable readings: %s", err, command)
+	return fmt.Errorf("%w. If no replica or backup is intact, this previews the deletion that gives up the unreadable readings: %s", err, strings.Join(commands, "; "))
 }

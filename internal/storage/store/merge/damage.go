@@ -8,35 +8,43 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
-// FindUnreadableBlocks returns up to maxCount sources whose blocks keep a damaged segment from being rewritten, and the
-// range of those blocks. One deletion of all their fields in that range lets the rewrite skip them.
+// UnreadableRange is a run of unreadable blocks of one source.
+type UnreadableRange struct {
+	Source row.SourceID
+	Times  row.TimeRange
+}
+
+// FindUnreadableBlocks returns the first maxCount runs of blocks that keep a damaged segment from being rewritten.
+// A deletion of all the source's fields in a run's range lets the rewrite skip it.
 // It fails if the segment's directory of sources is damaged.
-func FindUnreadableBlocks(current *manifest.Version, stored *manifest.Segment, maxCount int) (sources []row.SourceID, times row.TimeRange, err error) {
+func FindUnreadableBlocks(current *manifest.Version, stored *manifest.Segment, maxCount int) (ranges []UnreadableRange, err error) {
 	var stream segmentStream
 	var block segment.Block
 	stream.reset(&job{version: current, floors: current.ChoosePurgeFloors()}, stored, new(segment.Decoder))
-	times = segment.NoTime
-	for len(sources) < maxCount {
+	for len(ranges) < maxCount {
 		if err := stream.loadDirectory(); err != nil || len(stream.entries) == 0 {
-			return sources, times, err
+			return ranges, err
 		}
-		entry, unreadable := stream.entries[0], segment.NoTime
+		entry := stream.entries[0]
+		source := entry.Source &^ segment.ArchiveSource
 		if err := stream.beginSource(); errors.Is(err, segment.ErrCorruption) {
-			unreadable, stream.blocks = entry.Times, nil
+			ranges, stream.blocks = append(ranges, UnreadableRange{source, entry.Times}), nil
 		} else if err != nil {
-			return nil, times, err
+			return nil, err
 		}
-		for len(stream.blocks) > 0 {
+		for isInRun := false; len(stream.blocks) > 0; {
 			blockTimes := stream.blocks[0].Times
-			if err := stream.LoadBlock(&block); errors.Is(err, segment.ErrCorruption) {
-				unreadable = segment.Union(unreadable, blockTimes)
-			} else if err != nil {
-				return nil, times, err
+			switch err := stream.LoadBlock(&block); {
+			case err == nil:
+				isInRun = false
+			case !errors.Is(err, segment.ErrCorruption):
+				return nil, err
+			case isInRun:
+				ranges[len(ranges)-1].Times.Max = blockTimes.Max
+			default:
+				ranges, isInRun = append(ranges, UnreadableRange{source, blockTimes}), true
 			}
 		}
-		if unreadable != segment.NoTime {
-			sources, times = append(sources, entry.Source&^segment.ArchiveSource), segment.Union(times, unreadable)
-		}
 	}
-	return sources, times, nil
+	return ranges[:maxCount], nil
 }
