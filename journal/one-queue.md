@@ -50,7 +50,8 @@ Three nodes on one core, 0.66 M/s of writes, all acknowledged. These runs preced
 | 10,000 | Before; now | 904; 807 | 181; 100 | 40; 23 |
 | 1,300 | Before; now | 1,061; 970 | 133; 83 | 42; 20 |
 
-With an overload that ended after 1 s without a refusal, the last row had a refusal p99 of 2 s. It now ends after 5 s.
+With an overload that ended after 1 s without a refusal, the last row had a refusal p99 of 2 s. That row is for one that ended after 5 s, which then refused 0.8% of the panels after a cold start at an ordinary load, in one run of four.
+Now a delay of 500 ms starts the next overload during those 4 s.
 With `reconnect` and 1,000 dashboards on three cores, the backlog ran at 6.3 against 3.3 M/s, and the live p99 was 94 against 79 ms.
 
 ## Retries after a burst

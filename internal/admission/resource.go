@@ -14,8 +14,8 @@ import (
 const (
 	// SheddingDuration is how long a queue stays short after a refusal.
 	SheddingDuration = time.Second
-	// adaptiveSheddingDuration replaces it for an adaptive resource. Its capacity varies, so a second without a refusal does not show the end of an overload.
-	adaptiveSheddingDuration = 5 * time.Second
+	// The capacity of an adaptive resource varies, so its overload may soon return. For relapseDuration afterwards, standingDelay is its limit.
+	relapseDuration = 4 * time.Second
 	// maxWaitersPerCore is about 2 s of panels. It bounds the goroutines that wait before the first refusal.
 	maxWaitersPerCore = 2000
 	// Queries that all wait for longer than standingDelay, for a whole MaxDelay, show an overload too.
@@ -215,7 +215,7 @@ func (l *lane) grantSlot(slot *Slot, now time.Duration) {
 	case l.standingSince == 0:
 		l.standingSince = now
 	case now-l.standingSince > options.MaxDelay:
-		l.extendShedding(now)
+		l.shedUntil.Store(int64(now + SheddingDuration))
 	}
 	slot.ticket.waited += now - slot.since
 	slot.state = stateHeld
@@ -243,6 +243,8 @@ func (r *Resource) Refuses(priority Priority) bool {
 	limit := r.options.MaxDelay
 	if r.IsShedding(priority) {
 		limit = r.options.OverloadDelay
+	} else if shedUntil := time.Duration(l.shedUntil.Load()); r.options.IsAdaptive && shedUntil != 0 && r.queue.readClock() < shedUntil+relapseDuration {
+		limit = standingDelay
 	}
 	isRefused := r.EstimateDelay(priority) > limit || r.options.IsAdaptive && waiterCount > maxWaitersPerCore*coreCount
 	if isRefused {
@@ -274,18 +276,10 @@ func (l *lane) estimateDelay(now time.Duration) time.Duration {
 // StartShedding records that a request of priority was refused.
 func (r *Resource) StartShedding(priority Priority) {
 	r.lanes[priority].refusalCount.Add(1)
-	r.lanes[priority].extendShedding(r.queue.readClock())
+	r.lanes[priority].shedUntil.Store(int64(r.queue.readClock() + SheddingDuration))
 }
 
-func (l *lane) extendShedding(now time.Duration) {
-	duration := SheddingDuration
-	if l.resource.options.IsAdaptive {
-		duration = adaptiveSheddingDuration
-	}
-	l.shedUntil.Store(int64(now + duration))
-}
-
-// IsShedding reports whether a request of priority was refused recently.
+// IsShedding reports whether a request of priority was refused within SheddingDuration.
 func (r *Resource) IsShedding(priority Priority) bool {
 	shedUntil := r.lanes[priority].shedUntil.Load()
 	return shedUntil != 0 && int64(r.queue.readClock()) < shedUntil
