@@ -52,6 +52,7 @@ func TestValuesAndTies(t *testing.T) {
 			{"SELECT sum(large), spread(large)" + from, `[[0,3458764513820540931,0]]`},
 			{"SELECT max(unsigned), min(unsigned)" + from, `[[0,18446744073709551615,18446744073709551613]]`},
 			{"SELECT count(mixed), sum(mixed), last(mixed)" + from, `[[0,2,3.5,2.5]]`},
+			{"SELECT median(mixed), percentile(mixed, 50), percentile(large, 50)" + from, `[[0,1.75,1,1152921504606846977]]`},
 			{"SELECT last(mixed)" + from, `[[1,2.5]]`},
 			{"SELECT min(special)" + from, `[[2,4]]`},
 			{"SELECT mixed, special" + from, `[[0,1,null],[1,2.5,null],[2,"N/A",4]]`},

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/influxdata/influxql"
@@ -40,6 +39,8 @@ type bucketState struct {
 	mean, m2          float64
 	picked, lowest    point
 
+	samples     []sample // Of sampleKind. They replace points as long as they can.
+	sampleKind  valueKind
 	points      []point
 	indexes     map[string]int // Into points, by value or by the keys of top and bottom.
 	frequencies []int          // Of points.
@@ -57,7 +58,7 @@ func chooseAdder(call *aggregateCall) func(*reducer, *frame, value) {
 	case "min", "max", "spread":
 		return (*reducer).addToExtremes
 	case "median", "percentile":
-		return (*reducer).addToList
+		return (*reducer).addToDistribution
 	case "top", "bottom":
 		return (*reducer).addToRanking
 	}
@@ -233,25 +234,14 @@ func (r *reducer) finishBucket(owner *group, bucket row.TimeRange, isLast bool) 
 			return err
 		}
 	}
-	workCount := len(r.points)
-	r.bucketState = bucketState{points: r.points[:0], frequencies: r.frequencies[:0]}
+	workCount := len(r.points) + len(r.samples)
+	r.bucketState = bucketState{samples: r.samples[:0], points: r.points[:0], frequencies: r.frequencies[:0]}
 	return r.chargeWork(workCount)
 }
 
 func (r *reducer) appendPoint(owner *group, added point) error {
 	owner.points[r.call.index] = append(owner.points[r.call.index], added)
 	return r.memory.Grow(added.estimateBytes())
-}
-
-func comparePointValues(a, b point) int {
-	if a.value.kind == kindFloat && b.value.kind == kindFloat {
-		if left, right := math.Float64frombits(a.value.bits), math.Float64frombits(b.value.bits); left < right {
-			return -1
-		} else if left > right {
-			return 1
-		}
-	}
-	return cmp.Or(compareValues(a.value, b.value), cmp.Compare(a.timestamp, b.timestamp))
 }
 
 func (r *reducer) computePoints() []point {
@@ -271,18 +261,13 @@ func (r *reducer) computePoints() []point {
 	case "spread":
 		result.value = computeSpread(r.lowest.value, r.picked.value)
 	case "median":
-		upper := selectRank(r.points, len(r.points)/2)
-		result.value = makeFloat(upper.value.toFloat())
-		if len(r.points)%2 == 0 {
-			lower := slices.MaxFunc(r.points[:len(r.points)/2], comparePointValues).value.toFloat()
-			result.value = makeFloat(lower + (upper.value.toFloat()-lower)/2)
-		}
+		result.value = makeFloat(r.computeMedian())
 	case "percentile":
-		rank := math.Floor(float64(len(r.points))*r.call.percentile/100 + 0.5)
-		if rank < 1 || rank > float64(len(r.points)) {
+		rank := math.Floor(float64(r.count)*r.call.percentile/100 + 0.5)
+		if rank < 1 || rank > float64(r.count) {
 			return nil
 		}
-		result = selectRank(r.points, int(rank)-1)
+		result = r.findRank(int(rank) - 1)
 	case "mode":
 		result = r.findMode()
 	case "distinct":
@@ -316,33 +301,4 @@ func (r *reducer) findMode() point {
 		}
 	}
 	return mode
-}
-
-// selectRank returns the point that sorting by value would put at rank, and moves the lesser points before it.
-// It is a quickselect with random pivots, so no input takes quadratic time.
-func selectRank(points []point, rank int) point {
-	for low, high := 0, len(points)-1; low < high; {
-		pivot := points[low+rand.IntN(high-low+1)]
-		left, right := low, high
-		for left <= right {
-			for comparePointValues(points[left], pivot) < 0 {
-				left++
-			}
-			for comparePointValues(points[right], pivot) > 0 {
-				right--
-			}
-			if left <= right {
-				points[left], points[right] = points[right], points[left]
-				left, right = left+1, right-1
-			}
-		}
-		if rank <= right {
-			high = right
-		} else if rank >= left {
-			low = left
-		} else {
-			break
-		}
-	}
-	return points[rank]
 }
