@@ -34,6 +34,22 @@ func NewSource(bucket, measurement string, tags map[string]string) (Source, erro
 		}
 		labels = append(labels, row.Label{Name: name, Value: value})
 	}
+	return encodeSource(labels)
+}
+
+// NewSourceOfSeries returns the source of a series that a query has returned. Unlike NewSource, it accepts
+// a series without a measurement, as Prometheus and imports write them.
+func NewSourceOfSeries(series Labels) (Source, error) {
+	var labels []row.Label
+	for name, value := range series {
+		if name != row.FieldLabel {
+			labels = append(labels, row.Label{Name: name, Value: value})
+		}
+	}
+	return encodeSource(labels)
+}
+
+func encodeSource(labels []row.Label) (Source, error) {
 	slices.SortFunc(labels, func(first, second row.Label) int { return cmp.Compare(first.Name, second.Name) })
 	key := row.AppendSourceKey(nil, labels)
 	if err := row.ValidateSourceKey(key); err != nil {

@@ -13,7 +13,8 @@ Markers already end values in readings, rollups, caches and PromQL, so no query 
 | Tags that are declared descriptive, and no part of the identity | A new data model. It would not cover a renamed turbine either |
 | Relabel the history | The seller's energy would become the buyer's. Export and import can do that already |
 
-**Limits.** With `interpolation=linear`, nothing was counted twice, and the interval between the two series stays uncovered. Series without a measurement come from Prometheus, which writes its own markers; the command refuses them.
+**Limits.** With `interpolation=linear`, nothing was counted twice, and the interval between the two series stays uncovered.
+Wrong guesses: that series without a measurement come only from Prometheus, which writes its own markers (imports have them too), and that a series whose last reading is a string holds no number.
 It makes at least one query per series. Its speed was not measured.
 
-**Test.** `TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins`.
+**Tests.** `TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins`, `TestEndSeriesEndsEverySeriesThatHoldsANumber`.

@@ -58,20 +58,9 @@ func (c *endSeriesCommand) Run(ctx context.Context) error {
 
 // planMarkers returns the end of each selected series that holds a value, and the names of those without a successor.
 func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Client) (markers []client.Reading, unmatched []string, err error) {
-	var openSeries []client.Reading
-	seriesCount := 0
-	for last, err := range cluster.Latest(ctx, client.Query{Selectors: c.Selectors}) {
-		if err != nil {
-			return nil, nil, err
-		}
-		seriesCount++
-		_, isString := last.Value.(string)
-		if number, _ := last.Value.(float64); !isString && !value.IsStaleNaN(number) {
-			openSeries = append(openSeries, last)
-		}
-	}
-	if seriesCount == 0 {
-		return nil, nil, errors.New("no series with a retained reading matches the selectors")
+	openSeries, err := c.listOpenSeries(ctx, cluster)
+	if err != nil {
+		return nil, nil, err
 	}
 	for _, last := range openSeries {
 		successor := maps.Clone(last.Labels)
@@ -95,6 +84,39 @@ func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Clie
 	return markers, unmatched, nil
 }
 
+// listOpenSeries returns the last reading of each selected series that holds a number.
+func (c *endSeriesCommand) listOpenSeries(ctx context.Context, cluster *client.Client) (openSeries []client.Reading, err error) {
+	query := client.Query{Selectors: c.Selectors}
+	seriesCount, lastStrings := 0, map[string]client.Reading{}
+	for last, err := range cluster.Latest(ctx, query) {
+		if err != nil {
+			return nil, err
+		}
+		seriesCount++
+		if _, isString := last.Value.(string); isString {
+			lastStrings[labels.FromMap(last.Labels).String()] = last
+		} else if number, _ := last.Value.(float64); !value.IsStaleNaN(number) {
+			openSeries = append(openSeries, last)
+		}
+	}
+	if seriesCount == 0 {
+		return nil, errors.New("no series with a retained reading matches the selectors")
+	}
+	if len(lastStrings) == 0 {
+		return openSeries, nil
+	}
+	// A string such as "n/a" does not end the number before it. Only a series with numbers has a bucket.
+	for bucket, err := range cluster.Aggregate(ctx, query, client.Aggregation{Functions: []string{"count"}}) {
+		if err != nil {
+			return nil, err
+		}
+		if last, isFound := lastStrings[labels.FromMap(bucket.Labels).String()]; isFound {
+			openSeries = append(openSeries, last)
+		}
+	}
+	return openSeries, nil
+}
+
 // findFirstReading returns the time of the first reading from start on of the series with exactly those labels.
 func findFirstReading(ctx context.Context, cluster *client.Client, series client.Labels, start time.Time) (first time.Time, isFound bool, err error) {
 	query := client.Query{Selectors: []string{labels.FromMap(series).String()}, Start: start}
@@ -114,11 +136,7 @@ func findFirstReading(ctx context.Context, cluster *client.Client, series client
 func writeMarkers(ctx context.Context, cluster *client.Client, markers []client.Reading) error {
 	var batch client.Batch
 	for index, marker := range markers {
-		tags := maps.Clone(marker.Labels)
-		maps.DeleteFunc(tags, func(name, _ string) bool {
-			return name == row.FieldLabel || name == row.MeasurementLabel || name == row.BucketLabel
-		})
-		source, err := client.NewSource(marker.Labels[row.BucketLabel], marker.Labels[row.MeasurementLabel], tags)
+		source, err := client.NewSourceOfSeries(marker.Labels)
 		if bucket := marker.Labels[row.BucketLabel]; bucket != row.NormalizeBucket(bucket) {
 			err = errors.New("its bucket has a name of release 0.5.0; merge the buckets first")
 		}

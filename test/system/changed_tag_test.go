@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -58,5 +60,30 @@ func TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins(t *testing.T) {
 		requireEnergy(`power{owner="a"}`, 1000*(30+41)/60.)
 		requireEnergy(`power{farm="sold"}`, 2000)
 		requireEnergy(`power{farm="renamed"}`, 1000)
+	}
+}
+
+// An exported table has no measurement. The series mixed still holds its number after a string, and state has never had one.
+func TestEndSeriesEndsEverySeriesThatHoldsANumber(t *testing.T) {
+	runInParallel(t)
+	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
+	path := filepath.Join(t.TempDir(), "readings.csv")
+	requireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(`__name__,owner,timestamp,value,type
+power,a,T1,5,float
+power,b,T3,5,float
+mixed,a,T1,5,float
+mixed,a,T2,unknown,string
+mixed,b,T3,5,float
+state,a,T1,run,string
+state,b,T3,run,string
+`, "T", "170000000000000000")), 0o644))
+	requireCommand(t, node, "import", path)
+	requireCommand(t, node, "end-series", `{owner="a"}`, "--successor", "owner=b", "--confirm")
+	output, err := node.Run("query", `{owner="a"}`, "--format", "csv")
+	requireNoError(t, err)
+	for _, expected := range []string{"power,a,1700000000000000003,NaN(", "mixed,a,1700000000000000003,NaN(", "state,a,1700000000000000001,run"} {
+		if !strings.Contains(output, expected) {
+			t.Errorf("the latest readings are %q, expected %q among them", output, expected)
+		}
 	}
 }
