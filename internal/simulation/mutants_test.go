@@ -101,7 +101,7 @@ var mutants = []mutant{
 	{"leader reads need no majority", "", true, []substitution{
 		{"replication/consensus/leader.go", "return findMajorityValue(r, r.leadership.readRound, func(p *progress) uint64 { return p.readRound })", "return r.leadership.readRound"},
 	}},
-	{"voter of a later term confirms a read", "", true, []substitution{
+	{"voter of a later term confirms a read", "replication/consensus.TestDeposedLeaderConfirmsNoPeerRead", false, []substitution{
 		{"replication/consensus/peer_reads.go", "voter.Term != leader.Term", "voter.Term < leader.Term"},
 	}},
 	{"follower serves a confirmed read before it has applied", "", true, []substitution{
