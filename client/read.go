@@ -26,6 +26,10 @@ type Query struct {
 	Start, End time.Time
 	// AllowStale permits follower reads, which need no majority but may miss recent writes.
 	AllowStale bool
+	// Where keeps the readings at whose time other sensors of the turbine satisfy all these comparisons, such as "status == 0". Latest refuses it.
+	Where []string
+	// MaxGap is the longest time that one reading covers: in Where, in bins, in states and in the time-weighted functions.
+	MaxGap time.Duration
 }
 
 // Labels identify a series: __name__ is its field, then _measurement, _bucket and the
@@ -78,10 +82,16 @@ func readCompactAnswer(body io.Reader, visit func(Reading) bool) error {
 type Aggregation struct {
 	// Step is the length of a bucket, in whole milliseconds. 0 gives one bucket.
 	Step time.Duration
-	// Functions names the results, such as count, sum, min, max, mean, stddev, first and last.
+	// Functions names the results, such as count, sum, min, max, mean, stddev, first, last and p99.9.
 	Functions []string
 	// GroupBy, unless nil, combines the series that agree on these labels.
 	GroupBy []string
+	// BinBy, unless empty, names a sensor whose bins of BinWidth replace the time buckets. With a Step, the means of each step are binned.
+	BinBy    string
+	BinWidth float64
+	// OrderBy names a function by which the series ascend, such as "mean", or descend, such as "-mean". Limit, unless 0, keeps the first ones.
+	OrderBy string
+	Limit   int
 }
 
 // Bucket is one non-empty bucket of a series or group.
@@ -89,23 +99,30 @@ type Bucket struct {
 	Labels Labels
 	Start  time.Time
 	Values []float64 // One per function; NaN where it has no result. A boolean is 0 or 1.
+	Bin    float64   // With Aggregation.BinBy, the center of the bin, in place of Start.
 }
 
 // Aggregate streams buckets, series by series in ascending time. An error ends the sequence.
 func (c *Client) Aggregate(ctx context.Context, query Query, aggregation Aggregation) iter.Seq2[Bucket, error] {
 	form := query.encode()
 	form.Set("functions", strings.Join(aggregation.Functions, ","))
-	if aggregation.Step != 0 { // The server refuses a fraction.
-		form.Set("step", strconv.FormatFloat(float64(aggregation.Step)/float64(time.Millisecond), 'f', -1, 64)+"ms")
+	Bucketing{Step: aggregation.Step, GroupBy: aggregation.GroupBy}.addTo(form)
+	setUnlessEmpty(form, "bin_by", aggregation.BinBy)
+	setUnlessEmpty(form, "order_by", aggregation.OrderBy)
+	if aggregation.BinWidth != 0 {
+		form.Set("bin_width", strconv.FormatFloat(aggregation.BinWidth, 'g', -1, 64))
 	}
-	if aggregation.GroupBy != nil {
-		form.Set("group_by", strings.Join(aggregation.GroupBy, ","))
+	if aggregation.Limit != 0 {
+		form.Set("limit", strconv.Itoa(aggregation.Limit))
 	}
 	return streamRecords(ctx, c, "/api/v1/aggregate", form, decodeBucket)
 }
 
 func (q Query) encode() url.Values {
-	form := url.Values{"match[]": q.Selectors, "format": {"csv"}}
+	form := url.Values{"match[]": q.Selectors, "format": {"csv"}, "where": q.Where}
+	if q.MaxGap != 0 {
+		form.Set("max_gap", formatDuration(q.MaxGap))
+	}
 	if !q.Start.IsZero() {
 		form.Set("start", q.Start.UTC().Format(time.RFC3339Nano))
 	}
@@ -122,6 +139,7 @@ func (q Query) encode() url.Values {
 type record struct {
 	labels Labels
 	time   time.Time
+	bin    float64
 	cells  []string
 }
 
@@ -148,7 +166,7 @@ func decodeReading(line record) (reading Reading, err error) {
 }
 
 func decodeBucket(line record) (bucket Bucket, err error) {
-	bucket = Bucket{Labels: line.labels, Start: line.time, Values: make([]float64, len(line.cells))}
+	bucket = Bucket{Labels: line.labels, Start: line.time, Bin: line.bin, Values: make([]float64, len(line.cells))}
 	for index, cell := range line.cells {
 		switch cell {
 		case "":
@@ -234,7 +252,7 @@ func readRecords(body io.Reader, visit func(record) (bool, error)) error {
 	if err != nil {
 		return fmt.Errorf("reading the header of the answer: %w", err)
 	}
-	labelCount := slices.Index(header, "timestamp")
+	labelCount, hasBins := findPositionColumn(header)
 	if labelCount < 0 {
 		return fmt.Errorf("the answer has the columns %.200q, expected a timestamp", header)
 	}
@@ -256,11 +274,18 @@ func readRecords(body io.Reader, visit func(record) (bool, error)) error {
 				}
 			}
 		}
-		nanoseconds, err := strconv.ParseInt(cells[labelCount], 10, 64)
+		line := record{labels: labels, cells: cells[labelCount+1:]}
+		if hasBins {
+			line.bin, err = strconv.ParseFloat(cells[labelCount], 64)
+		} else {
+			var nanoseconds int64
+			nanoseconds, err = strconv.ParseInt(cells[labelCount], 10, 64)
+			line.time = time.Unix(0, nanoseconds)
+		}
 		if err != nil {
 			return err
 		}
-		proceed, err := visit(record{labels, time.Unix(0, nanoseconds), cells[labelCount+1:]})
+		proceed, err := visit(line)
 		if !proceed {
 			return err
 		}

@@ -149,6 +149,8 @@ paths:
       - {$ref: "#/components/parameters/readPrecision"}
       - {$ref: "#/components/parameters/timeout"}
       - {$ref: "#/components/parameters/maxSeries"}
+      - {name: where, in: query, schema: {type: array, items: {type: string}}, description: "Comparisons with other sensors of the same turbine, such as status == 0. All must hold at the time of a reading"}
+      - {name: max_gap, in: query, schema: {type: string}, description: "Longest time that one reading covers in where"}
     get:
       summary: Every reading in a range
       x-roles: [read]
@@ -197,11 +199,16 @@ paths:
       - {name: step, in: query, schema: {type: string}, description: "A duration, or day, week, month or year. Default: one bucket"}
       - {name: offset, in: query, schema: {type: string}, description: "Shift of the buckets from the Unix epoch"}
       - {name: time_zone, in: query, schema: {type: string}, description: "IANA zone of a calendar step"}
-      - {name: functions, in: query, schema: {type: string}, description: "Comma-separated: count, sum, min, max, mean, stddev, first, last, circular_mean, coverage, integral, time_weighted_mean"}
+      - {name: functions, in: query, schema: {type: string}, description: "Comma-separated: count, sum, min, max, mean, stddev, first, last, circular_mean, coverage, integral, time_weighted_mean, and percentiles such as p99.9"}
       - {name: group_by, in: query, schema: {type: string}, description: "Comma-separated labels to combine series by. Empty: combine all"}
-      - {name: max_gap, in: query, schema: {type: string}, description: "Longest time that one reading covers in the time-weighted functions"}
+      - {name: max_gap, in: query, schema: {type: string}, description: "Longest time that one reading covers in where, bin_by and the time-weighted functions"}
       - {name: interpolation, in: query, schema: {type: string, enum: [previous, linear]}, description: "The value between two readings"}
       - {name: integral_unit, in: query, schema: {type: string}, description: "Time unit of integral. Default: 1h"}
+      - {name: where, in: query, schema: {type: array, items: {type: string}}, description: "Comparisons with other sensors of the same turbine, such as status == 0. All must hold at the time of a reading"}
+      - {name: bin_by, in: query, schema: {type: string}, description: "A sensor whose bins replace the time buckets. With step, the means of each step are binned"}
+      - {name: bin_width, in: query, schema: {type: number}, description: "Width of the bins, whose centers are its multiples"}
+      - {name: order_by, in: query, schema: {type: string}, description: "A function by which the series ascend, or with a leading minus sign descend. Needs one bucket"}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "Number of series that order_by keeps"}
     get:
       summary: Statistics by time bucket
       x-roles: [read]
@@ -210,6 +217,35 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Statistics by time bucket
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/states:
+    parameters:
+      - {$ref: "#/components/parameters/match"}
+      - {$ref: "#/components/parameters/start"}
+      - {$ref: "#/components/parameters/end"}
+      - {$ref: "#/components/parameters/consistency"}
+      - {$ref: "#/components/parameters/format"}
+      - {$ref: "#/components/parameters/readPrecision"}
+      - {$ref: "#/components/parameters/timeout"}
+      - {$ref: "#/components/parameters/maxSeries"}
+      - {name: step, in: query, schema: {type: string}, description: "A duration, or day, week, month or year. Default: one bucket"}
+      - {name: offset, in: query, schema: {type: string}, description: "Shift of the buckets from the Unix epoch"}
+      - {name: time_zone, in: query, schema: {type: string}, description: "IANA zone of a calendar step, and of end times without an offset"}
+      - {name: group_by, in: query, schema: {type: string}, description: "Comma-separated labels to combine series by. Empty: combine all"}
+      - {name: max_gap, in: query, schema: {type: string}, description: "Longest time that one reading covers. Required without end_field"}
+      - {name: where, in: query, schema: {type: array, items: {type: string}}, description: "Comparisons with other sensors of the same turbine, such as status == 0. All must hold at the time of a reading"}
+      - {name: end_field, in: query, schema: {type: string}, description: "For an event log, the field with the end of each event"}
+    get:
+      summary: Seconds in each value, and entries into it. Each series has the label _state
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Seconds in each value, and entries into it. Each series has the label _state
       x-roles: [read]
       responses:
         "200": {$ref: "#/components/responses/Series"}
@@ -811,11 +847,12 @@ components:
           type: array
           items:
             type: object
-            description: The arrays are parallel. Aggregates have one per function instead of values, and gaps have end
-            required: [labels, timestamps]
+            description: The arrays are parallel. Aggregates have one per function instead of values, gaps have end, and states have seconds and count. With bin_by, bins replaces timestamps
+            required: [labels]
             properties:
               labels: {type: object, additionalProperties: {type: string}}
               timestamps: {type: array, items: {type: integer, format: int64}}
+              bins: {type: array, items: {type: number}}
               values: {type: array, items: {description: "A number, a boolean or a string. Non-finite numbers are strings"}}
             additionalProperties: {type: array, items: {nullable: true}}
     SourceList:

@@ -31,6 +31,7 @@ const maxExportRepetitions = 3
 type exportCommand struct {
 	readFlags
 	aggregateFlags
+	filterFlags
 	Output string `short:"o" default:"-" placeholder:"FILE" help:"Output file (default: standard output). .gz and .zst compress it."`
 	Force  bool   `env:"-" help:"Replace an existing output file."`
 	Format string `enum:"auto,csv,line,parquet" default:"auto" help:"One of ${enum}. auto follows the extension (.parquet, .lp), and otherwise is csv."`
@@ -57,12 +58,12 @@ func (c *exportCommand) startExport(ctx context.Context) (*readResult, error) {
 	if c.aggregateFlags == (aggregateFlags{}) {
 		return c.openReadings(ctx, format)
 	}
-	return c.openResult(ctx, "aggregate", c.buildForm(), format)
+	return c.openResult(ctx, "aggregate", c.addTo(c.buildForm()), format)
 }
 
 // openReadings returns a result that fails, before or after its rows, if retention has removed a part of an explicit range.
 func (c *exportCommand) openReadings(ctx context.Context, format string) (*readResult, error) {
-	form := url.Values{}
+	form := c.addTo(url.Values{})
 	result, err := c.openResult(ctx, "readings", form, format)
 	if err != nil {
 		return nil, err

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -21,6 +23,7 @@ type queryCommand struct {
 	Latest    latestCommand    `cmd:"" default:"withargs" help:"Show the latest reading of each series (the default)."`
 	Readings  readingsCommand  `cmd:"" help:"Show every reading in a range."`
 	Aggregate aggregateCommand `cmd:"" help:"Show statistics by time bucket."`
+	States    statesCommand    `cmd:"" help:"Show the time in each state."`
 	Gaps      gapsCommand      `cmd:"" help:"Show the intervals without readings."`
 }
 
@@ -52,10 +55,29 @@ func (c *latestCommand) Run(ctx context.Context) error {
 	return c.runQuery(ctx, "latest", url.Values{"silent_for": {c.SilentFor}})
 }
 
-type readingsCommand struct{ queryFlags }
+// filterFlags are those of the reads that take conditions.
+type filterFlags struct {
+	Where  []string `group:"Conditions" sep:"none" help:"Keep a reading if another sensor of its turbine satisfies a comparison, such as 'status == 0'. Repeat it for a conjunction."`
+	MaxGap string   `group:"Conditions" help:"Longest time that one reading covers in --where, --bin-by, states and the time-weighted functions."`
+}
+
+// addTo omits parameters without a value, which a node of release 0.5.0 may not know.
+func (f filterFlags) addTo(form url.Values) url.Values {
+	form["where"] = f.Where
+	form.Set("max_gap", f.MaxGap)
+	maps.DeleteFunc(form, func(name string, values []string) bool {
+		return name != "group_by" && slices.Equal(values, []string{""})
+	})
+	return form
+}
+
+type readingsCommand struct {
+	queryFlags
+	filterFlags
+}
 
 func (c *readingsCommand) Run(ctx context.Context) error {
-	return c.runQuery(ctx, "readings", url.Values{})
+	return c.runQuery(ctx, "readings", c.addTo(url.Values{}))
 }
 
 type gapsCommand struct {
@@ -67,35 +89,63 @@ func (c *gapsCommand) Run(ctx context.Context) error {
 	return c.runQuery(ctx, "gaps", url.Values{"max_gap": {c.MaxGap}})
 }
 
-// aggregateFlags are empty unless given, so the server's defaults apply.
-type aggregateFlags struct {
-	Step          string  `group:"Aggregates" help:"Bucket length: a duration such as 10m, or day, week, month or year. Default: one bucket."`
-	Offset        string  `group:"Aggregates" help:"Shift of the buckets from the Unix epoch."`
-	Functions     string  `group:"Aggregates" help:"Any of count, sum, min, max, mean, stddev, first, last, circular_mean, time_weighted_mean, integral, coverage (default: count,mean,min,max)."`
-	GroupBy       *string `group:"Aggregates" help:"Labels to combine series by, comma-separated. '' combines all."`
-	MaxGap        string  `group:"Aggregates" help:"Longest time that one reading covers in the time-weighted functions."`
-	Interpolation string  `group:"Aggregates" help:"Value between two readings: previous (the default) or linear."`
-	IntegralUnit  string  `group:"Aggregates" help:"Time unit of integral. The default, 1h, turns kW into kWh."`
+// bucketFlags are empty unless given, so the server's defaults apply.
+type bucketFlags struct {
+	Step    string  `group:"Aggregates" help:"Bucket length: a duration such as 10m, or day, week, month or year. Default: one bucket."`
+	Offset  string  `group:"Aggregates" help:"Shift of the buckets from the Unix epoch."`
+	GroupBy *string `group:"Aggregates" help:"Labels to combine series by, comma-separated. '' combines all."`
 }
 
-func (f aggregateFlags) buildForm() url.Values {
-	form := url.Values{
-		"step": {f.Step}, "offset": {f.Offset}, "functions": {f.Functions},
-		"max_gap": {f.MaxGap}, "interpolation": {f.Interpolation}, "integral_unit": {f.IntegralUnit},
-	}
+func (f bucketFlags) buildForm() url.Values {
+	form := url.Values{"step": {f.Step}, "offset": {f.Offset}}
 	if f.GroupBy != nil {
 		form.Set("group_by", *f.GroupBy)
 	}
 	return form
 }
 
+// aggregateFlags are empty unless given, too.
+type aggregateFlags struct {
+	bucketFlags
+	Functions     string `group:"Aggregates" help:"Any of count, sum, min, max, mean, stddev, first, last, circular_mean, time_weighted_mean, integral, coverage, and percentiles such as p99.9 (default: count,mean,min,max)."`
+	Interpolation string `group:"Aggregates" help:"Value between two readings: previous (the default) or linear."`
+	IntegralUnit  string `group:"Aggregates" help:"Time unit of integral. The default, 1h, turns kW into kWh."`
+	BinBy         string `group:"Aggregates" help:"One row per bin of this sensor, in place of time buckets. With --step, the means of each step are binned."`
+	BinWidth      string `group:"Aggregates" help:"Width of the bins of --bin-by, such as 0.5."`
+	OrderBy       string `group:"Aggregates" help:"Function to sort the series by: mean ascends, and --order-by=-mean descends."`
+	Limit         string `group:"Aggregates" help:"Number of series that --order-by keeps."`
+}
+
+func (f aggregateFlags) buildForm() url.Values {
+	form := f.bucketFlags.buildForm()
+	maps.Copy(form, url.Values{
+		"functions": {f.Functions}, "interpolation": {f.Interpolation}, "integral_unit": {f.IntegralUnit},
+		"bin_by": {f.BinBy}, "bin_width": {f.BinWidth}, "order_by": {f.OrderBy}, "limit": {f.Limit},
+	})
+	return form
+}
+
 type aggregateCommand struct {
 	queryFlags
 	aggregateFlags
+	filterFlags
 }
 
 func (c *aggregateCommand) Run(ctx context.Context) error {
-	return c.runQuery(ctx, "aggregate", c.buildForm())
+	return c.runQuery(ctx, "aggregate", c.addTo(c.buildForm()))
+}
+
+type statesCommand struct {
+	queryFlags
+	bucketFlags
+	filterFlags
+	EndField string `help:"For an event log, the field with the end of each event. Times without an offset are in --time-zone."`
+}
+
+func (c *statesCommand) Run(ctx context.Context) error {
+	form := c.buildForm()
+	form.Set("end_field", c.EndField)
+	return c.runQuery(ctx, "states", c.addTo(form))
 }
 
 // dependsOnZone reports whether buckets of step may start at other times in location than in UTC.
@@ -113,6 +163,9 @@ func (f *readFlags) completeForm(form url.Values, outputFormat string, location 
 	if outputFormat != "csv" && (f.Wide || f.Timestamps != "unix") {
 		return fmt.Errorf("--wide and --timestamps apply to --format csv, not to %s", outputFormat)
 	}
+	if form.Has("bin_by") && (f.Wide || f.Timestamps != "unix") || form.Has("order_by") && f.Wide {
+		return errors.New("--wide and --timestamps do not apply to --bin-by, and --wide does not keep the order of --order-by")
+	}
 	form["match[]"] = f.Selectors
 	for name, value := range map[string]string{
 		"start": f.Start, "end": f.End, "consistency": f.Consistency, "format": outputFormat, "timeout": f.Timeout, "max_series": f.MaxSeries,
@@ -127,7 +180,7 @@ func (f *readFlags) completeForm(form url.Values, outputFormat string, location 
 	switch step := form.Get("step"); {
 	case err != nil || f.TimeZone == "":
 		return err
-	case dependsOnZone(step, location), step != "" && !isZoneApplied:
+	case form.Has("end_field"), dependsOnZone(step, location), step != "" && !isZoneApplied:
 		form.Set("time_zone", f.TimeZone) // The server refuses it unless the step is a calendar unit.
 	case !isZoneApplied:
 		return fmt.Errorf("--time-zone does not apply to --format %s, which has Unix timestamps; see --timestamps", outputFormat)
@@ -185,7 +238,7 @@ func (f *queryFlags) runQuery(ctx context.Context, endpoint string, form url.Val
 		return result.copyTo(os.Stdout)
 	}
 	output := bufio.NewWriter(os.Stdout)
-	rowCount, err := format.RenderTable(output, result, result.location)
+	rowCount, err := format.RenderTable(output, result, result.location, form.Has("order_by"))
 	if err == nil && rowCount == 0 {
 		fmt.Fprintln(os.Stderr, "No rows.")
 	}

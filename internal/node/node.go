@@ -207,7 +207,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Router: n.Router, Node: id, Engine: n.Engine, Transport: n.transport,
 		Placement:    findShardNodes,
 		IsMoveTarget: func(shard topology.ShardID) bool { return n.Agent.Map().Group(shard).Move.Add.Node() == id },
-		Queue:        queue, Memory: config.Memory, Registerer: n.Registry,
+		Queue:        queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(),
 	})
 	n.Retention = retention.NewService(retention.Config{
 		Cluster: n.Agent.Records(), Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,

@@ -155,7 +155,12 @@ func (s *Service) run(ctx context.Context, p *plan.Plan, decoder *pages.Decoder,
 	defer pages.DecoderBuffersPool.Put(decoder.DecoderBuffers)
 	s.budget.QueryCount.Add(1)
 	defer s.budget.QueryCount.Add(-1)
-	err = p.Prepare()
+	if p.Aggregation.IsAnalysis() {
+		p.Aggregation.ShardKey, err = s.config.Router.Layout().ShardKey, s.checkAnalysisFormat()
+	}
+	if err == nil {
+		err = p.Prepare()
+	}
 	if err == nil {
 		err = s.dispatcher.VisitShards(ctx, p, decoder, finish)
 	}

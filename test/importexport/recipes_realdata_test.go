@@ -3,6 +3,7 @@
 package importexport
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"maps"
@@ -103,6 +104,8 @@ func TestRecipesOnRealFiles(t *testing.T) {
 	}
 	checkSpreadsheet(runner, cells)
 	checkFarmPower(runner, cells)
+	checkPowerCurves(runner, cells)
+	checkRanking(runner, cells)
 	checkTimeInState(runner, cells)
 	checkStuckSensors(runner, cells)
 
@@ -117,15 +120,69 @@ func TestRecipesOnRealFiles(t *testing.T) {
 
 // checkDowntime expects the sums of the differences between the start and end times of the log's Stop rows, which do not overlap.
 func checkDowntime(r recipeRunner, path string) {
-	const expected = "t3\t(all stops)\t200.91\nt3\tForced outage\t41.31\nt3\tOut of Electrical Specification\t6.69\n" +
-		"t3\tOut of Environmental Specification\t104.41\nt3\tRequested Shutdown\t12.32\nt3\tScheduled Maintenance\t30.41\nt3\tTechnical Standby\t5.79\n"
-	actual := r.runRecipe("turbine=t3 events.csv", "turbine=t3 "+path, "Europe/Paris", "UTC", "2024-04-01 2024-04-02", "2020-01-01 2021-02-01")
-	if actual != expected {
-		r.Errorf("the hours of the stops are\n%s\nexpected\n%s", actual, expected)
+	expected := map[string]string{
+		"Stop": "200.91", "Forced outage": "41.31", "Out of Electrical Specification": "6.69", "Out of Environmental Specification": "104.41",
+		"Requested Shutdown": "12.32", "Scheduled Maintenance": "30.41", "Technical Standby": "5.79",
 	}
-	script := r.adaptRecipe("export state --start 2024-03-31T23:55:00+02:00", `export '{__name__="IEC category"}'`)
-	if output, err := runScript(r.fixture, "exec 2>&1\n"+script); err == nil || !strings.Contains(output, "has two states") {
-		r.Errorf("the recipe for a state signal returned %v and %q for an event log, expected a refusal", err, output)
+	output := r.runRecipe("turbine=t3 events.csv", "turbine=t3 "+path, "Europe/Paris", "UTC", "2024-04-01 --end 2024-04-02", "2020-01-01 --end 2021-02-01")
+	actual := map[string]string{}
+	for _, row := range parseTable(r, output) {
+		if seconds, err := strconv.ParseFloat(row["seconds"], 64); err == nil { // The second header is no number.
+			actual[row["_state"]] = fmt.Sprintf("%.2f", seconds/3600)
+		}
+	}
+	if !maps.Equal(actual, expected) {
+		r.Errorf("the hours of the stops are %v, expected %v", actual, expected)
+	}
+}
+
+// requireNumbers compares one column of the rows of a CSV text, by their cells in keyColumns, with a relative tolerance.
+func requireNumbers(t testing.TB, text string, keyColumns [2]string, column string, expected map[[2]string]float64, tolerance float64) {
+	t.Helper()
+	actual := map[[2]string]float64{}
+	for _, row := range parseTable(t, text) {
+		actual[[2]string{row[keyColumns[0]], row[keyColumns[1]]}], _ = strconv.ParseFloat(row[column], 64) // A malformed one differs.
+	}
+	if len(expected) == 0 || !maps.EqualFunc(actual, expected, func(left, right float64) bool { return math.Abs(left-right) <= tolerance*math.Abs(right) }) {
+		t.Errorf("%s is %v, expected %v", column, actual, expected)
+	}
+}
+
+// checkPowerCurves excludes the readings with pitched blades. The file has one reading per step.
+func checkPowerCurves(r recipeRunner, cells map[scadaCell]float64) {
+	counts, means := map[[2]string]float64{}, map[[2]string]float64{}
+	for cell, power := range cells {
+		wind, hasWind := cells[scadaCell{cell.turbine, "Ws_avg", cell.second}]
+		if pitch, hasPitch := cells[scadaCell{cell.turbine, "Ba_avg", cell.second}]; cell.sensor == "P_avg" && hasWind && hasPitch && pitch < 20 {
+			key := [2]string{cell.turbine, fmt.Sprint(math.Round(2*wind) / 2)}
+			counts[key]++
+			means[key] += (power - means[key]) / counts[key]
+		}
+	}
+	output := r.runRecipe(`power --where 'state == "Run"'`, `P_avg --where 'Ba_avg < 20'`, "wind_speed", "Ws_avg")
+	requireNumbers(r, output, [2]string{"turbine", "bin"}, "count", counts, 0)
+	requireNumbers(r, output, [2]string{"turbine", "bin"}, "mean", means, 1e-9)
+}
+
+// checkRanking expects the 20 of the file's 28 series that have the highest means.
+func checkRanking(r recipeRunner, cells map[scadaCell]float64) {
+	readings, means := map[[2]string][]float64{}, map[[2]string]float64{}
+	for cell, value := range cells {
+		key := [2]string{cell.turbine, cell.sensor}
+		readings[key] = append(readings[key], value)
+		means[key] += (value - means[key]) / float64(len(readings[key]))
+	}
+	ranked := slices.SortedFunc(maps.Keys(means), func(left, right [2]string) int { return cmp.Compare(means[right], means[left]) })[:20]
+	percentiles := map[[2]string]float64{}
+	for _, key := range ranked {
+		percentiles[key] = slices.Sorted(slices.Values(readings[key]))[(95*len(readings[key])+99)/100-1]
+	}
+	output := r.runRecipe("power --functions mean,p95", `'{farm="f1"}' --functions mean,p95`)
+	requireNumbers(r, output, [2]string{"turbine", "__name__"}, "p95", percentiles, 1e-3)
+	if !slices.EqualFunc(parseTable(r, output), ranked, func(row map[string]string, key [2]string) bool {
+		return key == [2]string{row["turbine"], row["__name__"]}
+	}) {
+		r.Errorf("the ranking is\n%s\nexpected %v", output, ranked)
 	}
 }
 
@@ -153,46 +210,46 @@ func checkFarmPower(r recipeRunner, cells map[scadaCell]float64) {
 
 // checkTimeInState derives a state from the power. Each reading covers 10 minutes, and the file lacks some.
 func checkTimeInState(r recipeRunner, cells map[scadaCell]float64) {
-	const start, end = 1395442800, 1398376800
+	const april = 1396303200 // Its start in Paris.
 	var lines strings.Builder
-	seconds := map[string]int64{}
+	seconds, entries := map[[2]string]float64{}, map[[2]string]float64{}
 	for cell, value := range cells {
-		if cell.sensor == "P_avg" && cell.turbine == "R80711" {
+		if cell.sensor == "P_avg" {
 			state := map[bool]string{false: "Idle, or stopped", true: "Run"}[value > 0]
-			fmt.Fprintf(&lines, "states,turbine=R80711 state=%q %d\n", state, cell.second*1e9)
-			seconds[state] += max(0, min(end, cell.second+600)-max(start, cell.second))
+			fmt.Fprintf(&lines, "states,farm=f2,turbine=%s state=%q %d\n", cell.turbine, state, cell.second*1e9)
+			key := [2]string{state, map[bool]string{false: "2014-03-01T00:00:00+01:00", true: "2014-04-01T00:00:00+02:00"}[cell.second >= april]}
+			seconds[key] += 600
+			if previous, exists := cells[scadaCell{cell.turbine, cell.sensor, cell.second - 600}]; !exists || previous > 0 != (value > 0) {
+				entries[key]++
+			}
 		}
 	}
 	r.writeFile("states.lp", lines.String())
 	r.runCommand("import", "states.lp")
-	idle, running := seconds["Idle, or stopped"], seconds["Run"]
-	expected := fmt.Sprintf("R80711\t(no data)\t%d\nR80711\tIdle, or stopped\t%d\nR80711\tRun\t%d\n", end-start-idle-running, idle, running)
-	formatTime := func(second int64) string { return time.Unix(second, 0).UTC().Format("2006-01-02T15:04:05-07:00") }
-	actual := r.runRecipe("2024-03-31T23:55:00+02:00", formatTime(start-600),
-		"2024-04-01T00:05:00+02:00", formatTime(start), "2024-04-01T00:35:00+02:00", formatTime(end))
-	if actual != expected {
-		r.Errorf("the seconds in each state are\n%s\nexpected\n%s", actual, expected)
-	}
+	output := r.runRecipe("states state --max-gap", "states state --max-gap")
+	requireNumbers(r, output, [2]string{"_state", "timestamp"}, "seconds", seconds, 0)
+	requireNumbers(r, output, [2]string{"_state", "timestamp"}, "count", entries, 0)
 }
 
-// checkStuckSensors uses hourly buckets, in many of which the pitch or the yaw rests.
+// checkStuckSensors uses hours in which a pitch or a yaw rests. Exactly those series must come first.
 func checkStuckSensors(r recipeRunner, cells map[scadaCell]float64) {
 	hours := map[scadaCell][]float64{}
 	for cell, value := range cells {
 		cell.second -= cell.second % 3600
 		hours[cell] = append(hours[cell], value)
 	}
-	maps.DeleteFunc(hours, func(_ scadaCell, values []float64) bool {
-		return len(values) < 3 || slices.Min(values) != slices.Max(values)
-	})
-	rows := parseTable(r, r.runRecipe(`'{farm="f1"}' --start 2024-04-01 --end 2024-04-02 --time-zone Europe/Paris`, `'{farm="f1"}' --step 1h`))
-	for _, row := range rows {
-		timestamp, _ := strconv.ParseInt(row["timestamp"], 10, 64) // A malformed one matches no hour.
-		if hours[scadaCell{row["turbine"], row["__name__"], timestamp / 1e9}] == nil {
-			r.Errorf("%v is listed as stuck, but its readings differ or are fewer than 3", row)
+	stuck := map[int64]map[[2]string]float64{}
+	for cell, values := range hours {
+		if slices.Min(values) == slices.Max(values) {
+			if stuck[cell.second] == nil {
+				stuck[cell.second] = map[[2]string]float64{}
+			}
+			stuck[cell.second][[2]string{cell.turbine, cell.sensor}] = values[0]
 		}
 	}
-	if len(rows) != len(hours) || len(rows) == 0 {
-		r.Errorf("%d hours are listed as stuck, expected %d and at least one", len(rows), len(hours))
+	for _, start := range slices.Sorted(maps.Keys(stuck))[:24] {
+		output := r.runRecipe(`'{farm="f1"}' --start 2024-04-01 --end 2024-04-02 --time-zone Europe/Paris`, fmt.Sprintf(`'{farm="f1"}' --start %d --end %d`, start, start+3600),
+			"--limit 2", fmt.Sprint("--limit ", len(stuck[start])))
+		requireNumbers(r, output, [2]string{"turbine", "__name__"}, "max", stuck[start], 0)
 	}
 }

@@ -51,11 +51,11 @@ func TestRecipes(t *testing.T) {
 	}
 }
 
-// An export without --start omits expired events, which would understate the downtime.
+// Expired events would understate the downtime.
 func TestDowntimeRecipeRefusesAnExpiredRange(t *testing.T) {
 	f := startFixture(t)
-	script := recipeRunner{f, loadRecipes(f)}.adaptRecipe("cat > downtime.py", "sensorlog retention set --readings 1d --confirm > /dev/null\ncat > downtime.py")
-	if output, err := runScript(f, "exec 2>&1\n"+script); err == nil || !strings.Contains(output, "retention has removed") {
+	script := recipeRunner{f, loadRecipes(f)}.adaptRecipe("for sensor in", "sensorlog retention set --readings 1d --confirm > /dev/null\nfor sensor in")
+	if output, err := runScript(f, "exec 2>&1\n"+script); err == nil || !strings.Contains(output, "only rollups are retained") {
 		t.Errorf("the recipe returned %v and printed %q, expected a refusal of the expired range", err, output)
 	}
 }

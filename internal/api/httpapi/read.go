@@ -23,11 +23,12 @@ var commonReadParameters = []string{"match[]", "start", "end", "consistency", "f
 
 // readCall is a parsed request to one of the read endpoints.
 type readCall struct {
-	request  query.Request
-	table    format.Table
-	grouping *aggregate.Grouping
-	isLatest bool // Its cost does not depend on its range.
-	run      func(context.Context, format.Writer) error
+	request     query.Request
+	table       format.Table
+	grouping    *aggregate.Grouping
+	addedLabels []string // The labels that the result has beside those of the series.
+	isLatest    bool     // Its cost does not depend on its range.
+	run         func(context.Context, format.Writer) error
 }
 
 // registerReadRoutes takes a function that returns the readings floor of retention.
@@ -37,10 +38,13 @@ func registerReadRoutes(routes *routeTable, service *query.Service, getReadingsF
 		prepare        func(*query.Service, *readParameters, *readCall)
 		parameterNames []string
 	}{
-		{"/api/v1/readings", prepareReadings, nil},
+		{"/api/v1/readings", prepareReadings, []string{"where", "max_gap"}},
 		{"/api/v1/latest", prepareLatest, []string{"silent_for"}},
 		{"/api/v1/gaps", prepareGaps, []string{"max_gap"}},
-		{"/api/v1/aggregate", prepareAggregate, []string{"step", "offset", "time_zone", "functions", "group_by", "max_gap", "interpolation", "integral_unit"}},
+		{"/api/v1/aggregate", prepareAggregate, []string{
+			"step", "offset", "time_zone", "functions", "group_by", "max_gap", "interpolation", "integral_unit", "where", "bin_by", "bin_width", "order_by", "limit",
+		}},
+		{"/api/v1/states", prepareStates, []string{"step", "offset", "time_zone", "group_by", "max_gap", "where", "end_field"}},
 	} {
 		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request, ticket *query.Ticket) {
 			outputFormat, err := format.Lookup(cmp.Or(request.FormValue("format"), "json"))
@@ -91,8 +95,15 @@ func admitQuery(service *query.Service, handler func(http.ResponseWriter, *http.
 	}
 }
 
-func prepareReadings(service *query.Service, _ *readParameters, call *readCall) {
+func prepareReadings(service *query.Service, parameters *readParameters, call *readCall) {
+	conditions, maxGap := parameters.parseConditions(), parameters.parseDuration("max_gap")
+	if maxGap != 0 && len(conditions) == 0 {
+		parameters.fail("max_gap applies to readings only together with where")
+	}
 	call.run = func(ctx context.Context, writer format.Writer) error {
+		if len(conditions) > 0 {
+			return service.FilterReadings(ctx, call.request, conditions, maxGap, format.NewReadingsVisitor(writer))
+		}
 		return service.Readings(ctx, call.request, format.NewReadingsVisitor(writer))
 	}
 }
@@ -124,37 +135,51 @@ func prepareGaps(service *query.Service, parameters *readParameters, call *readC
 }
 
 func prepareAggregate(service *query.Service, parameters *readParameters, call *readCall) {
-	aggregation := parameters.parseAggregation()
+	aggregation, names, order := parameters.parseAggregation()
 	call.grouping = aggregation.Grouping
 	parameters.alignRelativeEdges(&call.request.Range)
-	for _, function := range aggregation.Functions {
-		column := format.Column{Name: function.String()}
+	for index, function := range aggregation.Functions {
+		column := format.Column{Name: names[index]}
 		if function == aggregate.FunctionCount {
 			column.Type = format.ColumnInt
 		}
 		call.table.Columns = append(call.table.Columns, column)
 	}
+	if aggregation.HasBins() {
+		call.table.ComputeBinCenter = aggregation.ComputeBinCenter
+		if parameters.get("format") == "line" {
+			parameters.fail("format=line needs timestamps, which bin_by replaces; use json, csv or parquet")
+		}
+	}
 	call.run = func(ctx context.Context, writer format.Writer) error {
-		var timestamps []int64
-		columns := make([]codec.Column, len(aggregation.Functions))
-		return service.Aggregate(ctx, call.request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
-			timestamps = timestamps[:0]
+		if order != nil {
+			return service.AggregateInOrder(ctx, call.request, aggregation, *order, newBucketsVisitor(&aggregation, writer))
+		}
+		return service.Aggregate(ctx, call.request, aggregation, newBucketsVisitor(&aggregation, writer))
+	}
+}
+
+// newBucketsVisitor returns a visitor that writes one column for each function of aggregation.
+func newBucketsVisitor(aggregation *aggregate.Aggregation, writer format.Writer) query.BucketsVisitor {
+	var timestamps []int64
+	columns := make([]codec.Column, len(aggregation.Functions))
+	return func(series *query.Series, buckets []aggregate.Bucket) error {
+		timestamps = timestamps[:0]
+		for index := range buckets {
+			timestamps = append(timestamps, buckets[index].Start)
+		}
+		for column, function := range aggregation.Functions {
+			columns[column].Reset()
 			for index := range buckets {
-				timestamps = append(timestamps, buckets[index].Start)
-			}
-			for column, function := range aggregation.Functions {
-				columns[column].Reset()
-				for index := range buckets {
-					value, ok := aggregation.Evaluate(function, &buckets[index])
-					if !ok {
-						value.Kind = format.KindMissing
-					}
-					columns[column].Kinds = append(columns[column].Kinds, value.Kind)
-					columns[column].Bits = append(columns[column].Bits, value.Bits)
+				value, ok := aggregation.Evaluate(function, &buckets[index])
+				if !ok {
+					value.Kind = format.KindMissing
 				}
+				columns[column].Kinds = append(columns[column].Kinds, value.Kind)
+				columns[column].Bits = append(columns[column].Bits, value.Bits)
 			}
-			return writer.WriteRows(series, timestamps, columns)
-		})
+		}
+		return writer.WriteRows(series, timestamps, columns)
 	}
 }
 
@@ -210,7 +235,7 @@ func (c *readCall) listLabelNames(ctx context.Context, service *query.Service) (
 	if len(names) > maxLabelColumns {
 		return nil, fmt.Errorf("%w: %d labels exceed the limit of %d label columns; use format=json or line", query.ErrLimit, len(names), maxLabelColumns)
 	}
-	return names, nil
+	return append(slices.Clip(names), c.addedLabels...), nil
 }
 
 // writeQueryError sends an error of a query.Service, with the error types of the Prometheus API.

@@ -201,32 +201,48 @@ func (p *readParameters) parseList(name string) (items []string) {
 	return items
 }
 
-func (p *readParameters) parseAggregation() aggregate.Aggregation {
+func (p *readParameters) parseBucketing() aggregate.Bucketing {
+	bucketing := aggregate.Bucketing{Calendar: aggregate.CalendarUnits[p.get("step")], Zone: p.get("time_zone")}
+	if bucketing.Calendar == aggregate.CalendarNone {
+		bucketing.Step = int64(p.parseDuration("step"))
+	}
+	bucketing.Offset = int64(p.parseDuration("offset"))
+	return bucketing
+}
+
+// parseGrouping returns nil if the series stay apart.
+func (p *readParameters) parseGrouping() *aggregate.Grouping {
+	if !p.form.Has("group_by") {
+		return nil
+	}
+	return &aggregate.Grouping{Labels: p.parseList("group_by")}
+}
+
+// parseAggregation also returns the name of each function as it is written, such as p99.90, and the order, which may be nil.
+func (p *readParameters) parseAggregation() (_ aggregate.Aggregation, names []string, order *aggregate.Order) {
 	aggregation := aggregate.Aggregation{
-		Bucketing: aggregate.Bucketing{Calendar: aggregate.CalendarUnits[p.get("step")], Zone: p.get("time_zone")},
-		MaxGap:    p.parseDuration("max_gap"), IntegralUnit: p.parseDuration("integral_unit"),
+		Bucketing: p.parseBucketing(), Grouping: p.parseGrouping(), Analysis: p.parseAnalysis(),
+		MaxGap: p.parseDuration("max_gap"), IntegralUnit: p.parseDuration("integral_unit"),
 		Linear: parseChoice(p, "interpolation", interpolations, "previous or linear"),
 	}
-	if aggregation.Calendar == aggregate.CalendarNone {
-		aggregation.Step = int64(p.parseDuration("step"))
+	if names = p.parseList("functions"); len(names) == 0 {
+		names = []string{"count", "mean", "min", "max"}
 	}
-	aggregation.Offset = int64(p.parseDuration("offset"))
-	for _, name := range p.parseList("functions") {
+	for _, name := range names {
 		function, err := aggregate.ParseFunction(name)
 		aggregation.Functions, p.err = append(aggregation.Functions, function), cmp.Or(p.err, err)
 	}
-	if len(aggregation.Functions) == 0 {
-		aggregation.Functions = []aggregate.Function{aggregate.FunctionCount, aggregate.FunctionMean, aggregate.FunctionMin, aggregate.FunctionMax}
+	computed := aggregation.Functions
+	if order = p.parseOrder(); order != nil {
+		computed = append(slices.Clip(computed), order.Function)
 	}
+	looksBack := len(aggregation.Conditions) > 0 || aggregation.HasBins() && aggregation.Bucketing == aggregate.Bucketing{}
 	// A parameter with its default value changes nothing, whether it applies or not.
-	if !slices.ContainsFunc(aggregation.Functions, aggregate.Function.IsTimeWeighted) && (aggregation.MaxGap != 0 || aggregation.Linear) {
-		p.fail("max_gap and interpolation apply only to the functions time_weighted_mean, integral and coverage")
+	if !slices.ContainsFunc(computed, aggregate.Function.IsTimeWeighted) && (aggregation.MaxGap != 0 && !looksBack || aggregation.Linear) {
+		p.fail("max_gap and interpolation apply only to the functions time_weighted_mean, integral and coverage; max_gap also to where, and to bin_by without step")
 	}
-	if !slices.Contains(aggregation.Functions, aggregate.FunctionIntegral) && cmp.Or(aggregation.IntegralUnit, time.Hour) != time.Hour {
+	if !slices.Contains(computed, aggregate.FunctionIntegral) && cmp.Or(aggregation.IntegralUnit, time.Hour) != time.Hour {
 		p.fail("integral_unit applies only to the function integral")
 	}
-	if p.form.Has("group_by") {
-		aggregation.Grouping = &aggregate.Grouping{Labels: p.parseList("group_by")}
-	}
-	return aggregation
+	return aggregation, names, order
 }

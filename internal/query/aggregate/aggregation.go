@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // Function is an aggregate of a bucket.
-type Function uint8
+type Function uint32
 
 // The functions.
 const (
@@ -31,7 +32,7 @@ const (
 )
 
 // Statistics is a set of fields of a Bucket. Count is always present.
-type Statistics uint8
+type Statistics uint16
 
 // The statistics.
 const (
@@ -43,6 +44,7 @@ const (
 	StatisticLast
 	StatisticDirection
 	StatisticIntegral
+	StatisticSketch
 )
 
 // listOmittedFields returns the fields of a rollup record that none of the statistics needs.
@@ -79,14 +81,19 @@ var functionDefinitions = []functionDefinition{
 	FunctionCoverage:         {"coverage", StatisticIntegral},
 }
 
-func (f Function) String() string { return functionDefinitions[f].name }
+func (f Function) String() string {
+	if f.IsPercentile() {
+		return "p" + strconv.FormatFloat(float64(f-firstPercentile)/percentileResolution, 'f', -1, 64)
+	}
+	return functionDefinitions[f].name
+}
 
 // IsTimeWeighted reports whether f depends on Aggregation.MaxGap and Aggregation.Linear.
 func (f Function) IsTimeWeighted() bool {
 	return int(f) < len(functionDefinitions) && functionDefinitions[f].statistics&StatisticIntegral != 0
 }
 
-// ListFunctionNames returns the name of each Function, by value.
+// ListFunctionNames returns the name of each Function but the percentiles, by value.
 func ListFunctionNames() (names []string) {
 	for _, definition := range functionDefinitions {
 		names = append(names, definition.name)
@@ -100,12 +107,16 @@ func ParseFunction(name string) (Function, error) {
 	if index >= 0 {
 		return Function(index), nil
 	}
-	return 0, fmt.Errorf("%w: unknown function %.50q, expected one of %s", ErrInvalid, name, strings.Join(ListFunctionNames(), ", "))
+	if function, ok := parsePercentile(name); ok {
+		return function, nil
+	}
+	return 0, fmt.Errorf("%w: unknown function %.50q, expected one of %s, or a percentile such as p99.9", ErrInvalid, name, strings.Join(ListFunctionNames(), ", "))
 }
 
 // Aggregation describes how readings become buckets.
 type Aggregation struct {
 	Bucketing
+	Analysis
 	// Functions decides which fields of each Bucket are filled.
 	Functions []Function
 	// Grouping combines the readings of several series. Nil keeps series apart.
@@ -131,7 +142,11 @@ func (g *Grouping) keepsLabel(name string) bool { return slices.Contains(g.Label
 
 func (a *Aggregation) listStatistics() (needed Statistics) {
 	for _, function := range a.Functions {
-		needed |= functionDefinitions[function].statistics
+		if function.IsPercentile() {
+			needed |= StatisticSketch | StatisticMin | StatisticMax
+		} else {
+			needed |= functionDefinitions[function].statistics
+		}
 	}
 	return needed
 }
@@ -146,16 +161,20 @@ func (a *Aggregation) HasIntegral() bool {
 	return slices.Contains(a.Functions, FunctionIntegral) || slices.Contains(a.Functions, FunctionTimeWeightedMean)
 }
 
-func (a *Aggregation) validate() error {
+// Validate reports whether the fields of a agree with each other.
+func (a *Aggregation) Validate() error {
 	for _, function := range a.Functions {
-		if int(function) >= len(functionDefinitions) {
-			return fmt.Errorf("%w: unknown function %d", ErrInvalid, uint8(function))
+		if int(function) >= len(functionDefinitions) && !function.IsPercentile() {
+			return fmt.Errorf("%w: unknown function %d", ErrInvalid, uint32(function))
 		}
-		if function.IsTimeWeighted() && a.MaxGap <= 0 {
+		if function.IsTimeWeighted() && a.MaxGap <= 0 && !a.CountsStates {
 			return fmt.Errorf("%w: function %s needs max_gap, the longest time that one reading covers", ErrInvalid, function)
 		}
 	}
-	return a.Bucketing.validate()
+	if err := a.validateAnalysis(); err != nil {
+		return err
+	}
+	return a.validate()
 }
 
 // Evaluate returns the value of function for bucket. ok is false if there is
@@ -190,8 +209,13 @@ func (a *Aggregation) Evaluate(function Function, bucket *Bucket) (value rollup.
 			unit = time.Hour
 		}
 		return makeFloat(bucket.divideIntegral(unit.Seconds())), bucket.CoveredNanoseconds > 0
-	default:
+	case FunctionCoverage:
 		return makeFloat(bucket.CoveredNanoseconds / 1e9), true
+	default:
+		if !hasReadings {
+			return value, false
+		}
+		return bucket.computePercentile(function), true
 	}
 }
 

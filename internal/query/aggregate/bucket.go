@@ -5,12 +5,16 @@ import (
 
 	"github.com/prometheus/prometheus/util/kahansum"
 
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // Bucket holds the aggregates of one time bucket of a series or a group.
 type Bucket struct {
-	Start int64
+	// Sketch is set for percentiles. It is never reused, so the receiver of a Bucket may keep and change it.
+	Sketch *Sketch
+	Start  int64
 	rollup.Summary
 	// SineSum and CosineSum treat the readings as angles in degrees.
 	SineSum, CosineSum float64
@@ -70,14 +74,33 @@ func (b *Bucket) mergeSummary(other *rollup.Summary, needed Statistics) {
 func (b *Bucket) mergeBucket(other *Bucket, needed Statistics) {
 	_, b.compensation = kahansum.Inc(other.Sum, b.Sum, b.compensation)
 	b.mergeSummary(&other.Summary, needed)
-	if needed&(StatisticDirection|StatisticIntegral) == 0 {
+	if needed&(StatisticDirection|StatisticIntegral|StatisticSketch) == 0 {
 		return
+	}
+	if b.Sketch == nil {
+		b.Sketch = other.Sketch
+	} else if other.Sketch != nil {
+		b.Sketch.mergeSketch(other.Sketch)
 	}
 	b.SineSum += other.SineSum
 	b.CosineSum += other.CosineSum
 	_, b.integralCompensation = kahansum.Inc(other.Integral, b.Integral, b.integralCompensation)
 	b.addIntegral(other.Integral, other.IsIntegralScaled)
 	b.CoveredNanoseconds += other.CoveredNanoseconds
+}
+
+// addToSketch adds the numeric ones of the values [start, end), which floats repeats, and returns the growth in bytes.
+func (b *Bucket) addToSketch(floats []float64, values *codec.Column, start, end int) int {
+	previousBytes := b.Sketch.EstimateBytes()
+	if b.Sketch == nil {
+		b.Sketch = new(Sketch)
+	}
+	for index, kind := range values.Kinds[start:end] {
+		if kind != row.KindString { // A staleness marker is a NaN.
+			b.Sketch.addNumber(floats[start+index])
+		}
+	}
+	return b.Sketch.EstimateBytes() - previousBytes
 }
 
 func (b *Bucket) addDirection(degrees float64) {

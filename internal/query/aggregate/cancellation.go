@@ -76,6 +76,11 @@ func (e *Evaluator) visitFinestRecords(times row.TimeRange, omitted rollup.Field
 		}
 		return e.output.ChargeWork(end - start)
 	}
+	if e.joiner != nil { // analyzeSource has checked that the readings are retained.
+		return e.joiner.ReadSeries(e.nestedReader, selection, times, true, func(timestamps []int64, values *codec.Column) error {
+			return visitReadings(e.field, timestamps, values, 0, values.Len())
+		})
+	}
 	floors := e.snapshot.Floors()
 	expired := segment.Intersect(times, segment.Intersect(segment.From(floors.Rollups), segment.Before(floors.Readings)))
 	if expired.Min <= expired.Max {

@@ -34,9 +34,14 @@ type Output interface {
 	WritePoints(timestamps []int64, values *codec.Column) error
 	// WriteGroup takes buckets that belong to a group, if the plan has a Grouping.
 	WriteGroup(key, name []byte, buckets []Bucket) error
+	Meter
+}
+
+// Meter accounts for the time and the memory of a query.
+type Meter interface {
 	// ChargeWork accounts for work, in units of about one reading.
 	ChargeWork(cost int) error
-	// ReserveMemory precedes an allocation that lasts as long as the Evaluator.
+	// ReserveMemory precedes an allocation that lasts as long as its caller.
 	ReserveMemory(sizeBytes int) error
 }
 
@@ -69,18 +74,34 @@ type Evaluator struct {
 	previousValue     float64
 	floats            []float64 // The values of the current chunk.
 	refusal           refusal   // Why the last record was refused.
+
+	// These are nil unless the plan's Analysis needs them.
+	joiner *Joiner
+	bins   *binner
+	states *stateCounter
+	// sketchBytes is the memory of the sketches of buckets.
+	sketchBytes  int
+	sketchMemory peakReservation
 }
 
 // NewEvaluator returns an Evaluator of plan. SetShard must precede its use.
 func NewEvaluator(plan *Plan, output Output) *Evaluator {
 	e := &Evaluator{plan: plan, output: output, locator: plan.newLocator(), recentStart: time.Now().UnixNano() - 2*int64(maxDashboardSpan)}
 	e.scanner = store.Scanner{VisitReadings: e.addReadings, VisitRecords: e.addRecords, MaxWidth: e.chooseRollupWidth(), Omitted: plan.statistics.listOmittedFields()}
-	if plan.statistics&(StatisticDirection|StatisticIntegral) != 0 {
+	if plan.statistics&(StatisticDirection|StatisticIntegral|StatisticSketch) != 0 {
 		e.scanner.VisitReadings = e.addEachReading
 		e.scanner.VisitRecords = e.addEachRecord
 	}
 	if plan.HasWindows() {
 		e.windower = newWindower(e)
+	}
+	if plan.isAnalysis {
+		e.joiner = NewJoiner(&plan.aggregation, output)
+	}
+	if plan.aggregation.CountsStates {
+		e.states = &stateCounter{Evaluator: e, events: map[eventKey][]interval{}}
+	} else if plan.aggregation.HasBins() {
+		e.bins = newBinner(e)
 	}
 	return e
 }
@@ -91,6 +112,9 @@ func (e *Evaluator) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
 	e.catalog = snapshot.Catalog()
 	e.reader = reader
 	e.nestedReader = nil
+	if e.joiner != nil {
+		e.joiner.SetShard(snapshot, reader)
+	}
 }
 
 // SetPlan makes the following calls evaluate part, which is the original plan or a result of its SplitPlan.
@@ -160,6 +184,8 @@ func (e *Evaluator) readSource(selection catalog.Selection) (err error) {
 	times := e.plan.Range
 	bucketing := &e.locator.Bucketing
 	switch {
+	case e.plan.isAnalysis:
+		err = e.analyzeSource(selection)
 	case e.plan.statistics&(StatisticDirection|StatisticIntegral) != 0:
 		err = e.scanEach(selection)
 	// Summarize keeps the short and recent ranges that dashboards repeat in a cache.
@@ -225,25 +251,29 @@ func (e *Evaluator) switchField(field row.FieldIndex) error {
 // openBucket returns the bucket of timestamp. Timestamps of a series must not decrease.
 func (e *Evaluator) openBucket(timestamp int64) (*Bucket, error) {
 	if len(e.buckets) == 0 || timestamp > e.bounds.Max {
-		if len(e.buckets) == MaxChunkBuckets {
+		if len(e.buckets) == MaxChunkBuckets || e.sketchBytes > maxBufferedSketchBytes {
 			if err := e.flushBuckets(); err != nil {
 				return nil, err
 			}
 		}
 		e.bounds = e.locator.locate(timestamp)
-		start := e.bounds.Min
-		if e.locator.Bucketing == (Bucketing{}) {
-			start = e.plan.Range.Min
-			if start == row.AllTime.Min {
-				start = 0
-			}
-		}
 		if e.locator.Calendar != CalendarNone && e.splitsRollup(e.bounds) {
 			return nil, e.snapshot.Floors().ReportSplitRollup()
 		}
-		return e.appendBucket(start), nil
+		return e.appendBucket(e.labelBucket(e.bounds)), nil
 	}
 	return &e.buckets[len(e.buckets)-1], nil
+}
+
+// labelBucket returns the Bucket.Start of the bucket that covers bounds.
+func (e *Evaluator) labelBucket(bounds row.TimeRange) int64 {
+	switch {
+	case e.locator.Step != 0 || e.locator.Calendar != CalendarNone:
+		return bounds.Min
+	case e.plan.Range.Min == row.AllTime.Min:
+		return 0
+	}
+	return e.plan.Range.Min
 }
 
 // splitsRollup reports whether an edge of bucket lies within the range, and within a rollup that has replaced its readings.
@@ -266,7 +296,7 @@ func (e *Evaluator) flushBuckets() error {
 	if len(buckets) == 0 {
 		return nil
 	}
-	e.buckets = buckets[:0]
+	e.buckets, e.sketchBytes = buckets[:0], 0
 	if e.windower == nil && e.plan.needsSum() {
 		if err := correctBuckets(buckets, hasSumCancellation, e.sumBuckets); err != nil {
 			return err
@@ -277,7 +307,10 @@ func (e *Evaluator) flushBuckets() error {
 			return err
 		}
 	}
-	var err error
+	return e.writeBuckets(buckets)
+}
+
+func (e *Evaluator) writeBuckets(buckets []Bucket) (err error) {
 	if e.plan.aggregation.Grouping == nil {
 		err = e.output.WriteBuckets(buckets)
 	} else {

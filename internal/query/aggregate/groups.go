@@ -49,11 +49,12 @@ func (t *GroupTable) AddBuckets(key, name []byte, buckets []Bucket, needed Stati
 		}
 	}
 	previousCount := len(t.recent.Buckets)
-	t.recent.merge(buckets, needed)
+	addedBytes += t.recent.merge(buckets, needed)
 	return addedBytes + (len(t.recent.Buckets)-previousCount)*bucketBytes
 }
 
-func (g *Group) merge(buckets []Bucket, needed Statistics) {
+// merge returns the growth of the sketches.
+func (g *Group) merge(buckets []Bucket, needed Statistics) (addedBytes int) {
 	target := 0 // Series tend to have the same buckets, so the next one is tried before the map.
 	for index := range buckets {
 		bucket := &buckets[index]
@@ -69,12 +70,19 @@ func (g *Group) merge(buckets []Bucket, needed Statistics) {
 			}
 		}
 		if found {
+			if bucket.Sketch != nil {
+				addedBytes -= g.Buckets[target].Sketch.EstimateBytes()
+			}
 			g.Buckets[target].mergeBucket(bucket, needed)
 		} else {
 			g.Buckets = append(g.Buckets, *bucket)
 		}
+		if bucket.Sketch != nil {
+			addedBytes += g.Buckets[target].Sketch.EstimateBytes()
+		}
 		target++
 	}
+	return addedBytes
 }
 
 // TakeGroups empties the table, and returns its groups in order of their labels, with ascending buckets.

@@ -13,6 +13,9 @@ import (
 // ErrInvalid marks a query that cannot be answered as it is written.
 var ErrInvalid = errors.New("invalid query")
 
+// ErrLimit marks a query whose result is too large.
+var ErrLimit = errors.New("query limit exceeded")
+
 // Plan is a validated Aggregation of a range, or of Windows. It is immutable.
 type Plan struct {
 	Range       row.TimeRange
@@ -21,12 +24,14 @@ type Plan struct {
 	statistics  Statistics
 	location    *time.Location
 	now         int64
+	isAnalysis  bool
+	endLocation *time.Location // Nil without Analysis.EndZone.
 }
 
 // NewPlan returns the plan for the buckets within times or, unless windows.Count is 0, for windows whose ComputeRange
 // is times. A held value covers no time after the timestamp now.
 func NewPlan(aggregation Aggregation, windows Windows, times row.TimeRange, now int64) (*Plan, error) {
-	if err := aggregation.validate(); err != nil {
+	if err := aggregation.Validate(); err != nil {
 		return nil, err
 	}
 	if windows.Count > 0 && windows.Function == WindowReadings && aggregation.Grouping != nil {
@@ -36,7 +41,14 @@ func NewPlan(aggregation Aggregation, windows Windows, times row.TimeRange, now 
 	if err != nil {
 		return nil, err
 	}
-	return &Plan{Range: times, aggregation: aggregation, windows: windows, statistics: aggregation.listStatistics(), location: location, now: now}, nil
+	p := &Plan{Range: times, aggregation: aggregation, windows: windows, statistics: aggregation.listStatistics(), location: location, now: now}
+	if p.isAnalysis = aggregation.IsAnalysis(); p.isAnalysis && p.HasWindows() {
+		return nil, fmt.Errorf("%w: windows %+v cannot have percentiles, conditions, bins or states", ErrInvalid, windows)
+	}
+	if aggregation.EndZone != "" {
+		p.endLocation, err = loadZone(aggregation.EndZone)
+	}
+	return p, err
 }
 
 // HasWindows reports whether the plan evaluates Windows in place of buckets.
@@ -47,7 +59,7 @@ func (p *Plan) Statistics() Statistics { return p.statistics }
 
 // SuitsWindowCache reports whether Evaluator.SummarizeRecent may serve the plan.
 func (p *Plan) SuitsWindowCache() bool {
-	if p.statistics&(StatisticDirection|StatisticIntegral) != 0 {
+	if p.statistics&(StatisticDirection|StatisticIntegral) != 0 || p.isAnalysis {
 		return false
 	}
 	return !p.HasWindows() || p.windows.Count == 1 && p.windows.Function >= WindowCount && p.windows.Function <= WindowLast

@@ -139,7 +139,7 @@ func (e *Evaluator) addEachRecord(field row.FieldIndex, records []rollup.Record)
 	return count, e.output.ChargeWork(BucketCost * count)
 }
 
-// addEachReading is addReadings for circular means and time-weighted functions. It also takes readings outside the range.
+// addEachReading is addReadings for percentiles, circular means and time-weighted functions. It also takes readings outside the range.
 func (e *Evaluator) addEachReading(field row.FieldIndex, timestamps []int64, column *codec.Column, first, limit int) error {
 	timestamps = timestamps[first:limit]
 	values := &codec.Column{Kinds: column.Kinds[first:limit], Bits: column.Bits[first:limit], Text: column.Text}
@@ -173,6 +173,12 @@ func (e *Evaluator) addEachReading(field row.FieldIndex, timestamps []int64, col
 		end := start + countThrough(timestamps[start:], min(e.bounds.Max, e.plan.Range.Max))
 		end = findStalenessMarker(values, start, end)
 		bucket.AddColumn(timestamps, values, start, end)
+		if e.plan.statistics&StatisticSketch != 0 {
+			e.sketchBytes += bucket.addToSketch(e.floats, values, start, end)
+			if err := e.sketchMemory.raiseTo(e.sketchBytes, e.output); err != nil {
+				return err
+			}
+		}
 		for index := start; index < end && needsDirection; index++ {
 			if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
 				bucket.addDirection(e.floats[index])

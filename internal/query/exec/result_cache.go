@@ -44,7 +44,7 @@ type shardResult struct {
 
 // hasCacheableGroups reports whether the query has groups whose buckets depend only on their own readings.
 func hasCacheableGroups(p *plan.Plan) bool {
-	return p.Aggregation.Grouping != nil && !p.IsTimeWeighted() && (p.Aggregation.Bucketing != aggregate.Bucketing{} || p.Windows.Count > 1)
+	return p.Aggregation.Grouping != nil && !p.IsTimeWeighted() && !p.Aggregation.IsAnalysis() && (p.Aggregation.Bucketing != aggregate.Bucketing{} || p.Windows.Count > 1)
 }
 
 // findValidRange returns a part of the query's range in which the readings are still those of cached.

@@ -50,7 +50,7 @@ type seriesRecorder struct {
 func countCacheableBuckets(p *plan.Plan) int64 {
 	span := uint64(min(p.Range.Max, time.Now().UnixNano()) - p.Range.Min)
 	switch {
-	case p.Aggregation.Grouping != nil || p.IsTimeWeighted() || span <= uint64(largeSpan) || span > 1<<62:
+	case p.Aggregation.Grouping != nil || p.IsTimeWeighted() || p.Aggregation.IsAnalysis() || span <= uint64(largeSpan) || span > 1<<62:
 		return 0
 	case p.Operation == plan.OperationWindows && p.Windows.Function >= aggregate.WindowLatest && p.Windows.Count > 1:
 		return int64(p.Windows.Count)

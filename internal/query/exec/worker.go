@@ -250,6 +250,9 @@ func (w *worker) processShard(task *shardTask) error {
 			return w.aggregator.aggregateThroughCache(task)
 		}
 	}
+	if w.plan.Aggregation.IsAnalysis() {
+		return w.analyzeShard(task)
+	}
 	return w.processSources(task)
 }
 

@@ -34,7 +34,8 @@ type Config struct {
 	Queue        *admission.Queue
 	// Memory is the node's budget. One query may use half of the class memory.Queries.
 	Memory     *memory.Budget
-	Registerer prometheus.Registerer // May be nil.
+	Registerer prometheus.Registerer   // May be nil.
+	Format     *topology.ClusterFormat // Nil allows every format.
 }
 
 // Engine is the part of engine.Engine that queries use.

@@ -219,6 +219,10 @@ func (f *prefixFilter) visitBuckets(series *pages.Series, buckets []aggregate.Bu
 		for _, value := range [...]row.Value{b.Min.Value(), b.Max.Value(), b.First.Value(), b.Last.Value()} {
 			digest = mixDigest(digest, digestValue(value))
 		}
+		if b.Sketch != nil {
+			encoded, _ := aggregate.AppendSketch(nil, b.Sketch) // Its sender has checked the limit.
+			digest = mixDigest(digest, xxh3.Hash(encoded))
+		}
 		f.digests = append(f.digests, digest)
 	}
 	skippedCount, err := f.addChunk(series)

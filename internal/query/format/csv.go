@@ -32,9 +32,9 @@ func newCSVWriter(destination *output, table Table) Writer {
 	w := &csvWriter{output: destination, table: table, labelValues: make([][]byte, len(table.LabelNames))}
 	w.nameColumn = slices.Index(table.LabelNames, row.FieldLabel)
 	for _, name := range table.LabelNames {
-		w.buffer = append(appendCSVText(w.buffer, []byte(nameLabelColumn(name))), ',')
+		w.buffer = append(appendCSVText(w.buffer, []byte(table.nameLabelColumn(name))), ',')
 	}
-	w.buffer = append(w.buffer, "timestamp"...)
+	w.buffer = append(w.buffer, table.namePositionColumn()...)
 	if len(table.Columns) == 0 {
 		w.buffer = append(w.buffer, ",value,type"...)
 	}
@@ -79,7 +79,12 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 		}
 	}
 	for index, timestamp := range timestamps {
-		line := appendTimestamp(append(w.buffer, w.prefix...), w.table.scaleTimestamp(timestamp))
+		line := append(w.buffer, w.prefix...) //nolint:gocritic // Assigned back below.
+		if w.table.ComputeBinCenter != nil {
+			line = w.table.appendBinCenter(line, timestamp)
+		} else {
+			line = appendTimestamp(line, w.table.scaleTimestamp(timestamp))
+		}
 		for column := range columns {
 			line = append(line, ',')
 			switch kind, bits := w.table.readCell(columns, column, index); {

@@ -5,6 +5,7 @@ package format
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -30,6 +31,8 @@ type Table struct {
 	LabelNames []string
 	// Precision is the unit of written timestamps in nanoseconds: 1, 1e3, 1e6 or 1e9.
 	Precision int64
+	// ComputeBinCenter, unless nil, turns each timestamp into the center of a bin, which is written in its place. Line protocol lacks that.
+	ComputeBinCenter func(int64) float64
 	// Compressor, unless nil, compresses each piece that the sink gets. The writer gives it hints.
 	Compressor *gzipstream.Encoder
 }
@@ -188,8 +191,25 @@ var reservedColumns = append([]string{
 	"timestamp", "end", "value", "type", "value_float", "value_int", "value_uint", "value_bool", "value_string",
 }, aggregate.ListFunctionNames()...)
 
-func nameLabelColumn(label string) string {
-	if slices.Contains(reservedColumns, label) || strings.HasPrefix(label, LabelPrefix) || strings.HasPrefix(label, byteOrderMark) {
+// binColumn replaces the column timestamp in a result with bins.
+const binColumn = "bin"
+
+// namePositionColumn returns the name of the column that follows the labels.
+func (t *Table) namePositionColumn() string {
+	if t.ComputeBinCenter != nil {
+		return binColumn
+	}
+	return "timestamp"
+}
+
+func (t *Table) appendBinCenter(dst []byte, bin int64) []byte {
+	return appendNumber(dst, row.KindFloat64, math.Float64bits(t.ComputeBinCenter(bin)))
+}
+
+// nameLabelColumn also avoids the columns that only some results have, such as p50.
+func (t *Table) nameLabelColumn(label string) string {
+	if label == t.namePositionColumn() || slices.ContainsFunc(t.Columns, func(column Column) bool { return column.Name == label }) ||
+		slices.Contains(reservedColumns, label) || strings.HasPrefix(label, LabelPrefix) || strings.HasPrefix(label, byteOrderMark) {
 		return LabelPrefix + label
 	}
 	return label

@@ -255,14 +255,14 @@ func TestAppendTimestampMatchesStrconv(t *testing.T) {
 
 func TestRenderTable(t *testing.T) {
 	var actual strings.Builder
-	rowCount, err := RenderTable(&actual, strings.NewReader("turbine,timestamp,mean\nt2,1000000000,\n'=\x1b[0m,0,1.5\n"), time.FixedZone("", 3600))
+	rowCount, err := RenderTable(&actual, strings.NewReader("turbine,timestamp,mean\nt2,1000000000,\n'=\x1b[0m,0,1.5\n"), time.FixedZone("", 3600), false)
 	expected := fmt.Sprintln("turbine     timestamp                  mean") +
 		fmt.Sprintln(`"=\x1b[0m"  1970-01-01T01:00:00+01:00  1.5`) +
 		fmt.Sprintln("t2          1970-01-01T01:00:01+01:00  -")
 	if err != nil || rowCount != 2 || actual.String() != expected {
 		t.Errorf("RenderTable = %d, %v:\n%s, expected:\n%s", rowCount, err, &actual, expected)
 	}
-	if _, err = RenderTable(io.Discard, strings.NewReader("turbine,timestamp,mean\nt2,10"), time.UTC); err == nil {
+	if _, err = RenderTable(io.Discard, strings.NewReader("turbine,timestamp,mean\nt2,10"), time.UTC, false); err == nil {
 		t.Error("a truncated result gave no error")
 	}
 }

@@ -81,6 +81,15 @@ func (w *jsonWriter) WriteRows(series *query.Series, timestamps []int64, columns
 
 // appendTimestamps appends the elements of an array, after a comma if isContinued.
 func (w *jsonWriter) appendTimestamps(dst []byte, timestamps []int64, isContinued bool) []byte {
+	if w.table.ComputeBinCenter != nil {
+		for index, bin := range timestamps {
+			if isContinued || index > 0 {
+				dst = append(dst, ',')
+			}
+			dst = w.table.appendBinCenter(dst, bin)
+		}
+		return dst
+	}
 	texts := &w.printer.timestamps
 	for block := range slices.Chunk(timestamps, blockValues) {
 		texts.printTimestamps(block, &w.table)
@@ -120,6 +129,10 @@ func (w *jsonWriter) beginSeries(series *query.Series) error {
 		buffer = append(AppendJSONString(append(buffer, `"`+row.FieldLabel+`":`...), series.Name), labels...)
 	} else if len(labels) > 0 {
 		buffer = append(buffer, labels[1:]...)
+	}
+	if w.table.ComputeBinCenter != nil {
+		w.buffer = append(buffer, `},"bins":[`...) //nolint:gocritic // buffer extends w.buffer.
+		return nil
 	}
 	w.buffer = append(buffer, `},"timestamps":[`...) //nolint:gocritic // buffer extends w.buffer.
 	if w.table.Compressor != nil {

@@ -52,9 +52,13 @@ func newParquetWriter(destination *output, table Table) Writer {
 	group := parquet.Group{}
 	addColumn := func(name string, node parquet.Node) { names, group[name] = append(names, name), node }
 	for _, name := range table.LabelNames {
-		addColumn(nameLabelColumn(name), parquet.Optional(parquet.Encoded(parquet.String(), &parquet.RLEDictionary)))
+		addColumn(table.nameLabelColumn(name), parquet.Optional(parquet.Encoded(parquet.String(), &parquet.RLEDictionary)))
 	}
-	addColumn("timestamp", parquet.Encoded(parquet.Timestamp(unit), &parquet.DeltaBinaryPacked))
+	if table.ComputeBinCenter != nil {
+		addColumn(binColumn, parquet.Leaf(parquet.DoubleType))
+	} else {
+		addColumn("timestamp", parquet.Encoded(parquet.Timestamp(unit), &parquet.DeltaBinaryPacked))
+	}
 	if len(table.Columns) == 0 {
 		for valueType, node := range []parquet.Node{
 			row.TypeFloat: parquet.Leaf(parquet.DoubleType), row.TypeInt: parquet.Int(64), row.TypeUint: parquet.Uint(64),
@@ -98,7 +102,11 @@ func (w *parquetWriter) WriteRows(series *query.Series, timestamps []int64, colu
 	}
 	timeColumn := len(w.labelValues)
 	for _, timestamp := range timestamps {
-		w.batch[timeColumn] = append(w.batch[timeColumn], w.convertTimestamp(timestamp).Level(0, 0, w.leafIndexes[timeColumn]))
+		position := w.convertTimestamp(timestamp)
+		if w.table.ComputeBinCenter != nil {
+			position = parquet.DoubleValue(w.table.ComputeBinCenter(timestamp))
+		}
+		w.batch[timeColumn] = append(w.batch[timeColumn], position.Level(0, 0, w.leafIndexes[timeColumn]))
 	}
 	for column := timeColumn + 1; column < len(w.batch); column++ {
 		cells := w.repeatCell(column, parquet.NullValue(), 0, len(timestamps))

@@ -16,14 +16,17 @@ import (
 const tableBlockRows = 100_000
 
 // RenderTable converts a CSV result with nanosecond timestamps to an aligned
-// table for a terminal, with times in location. It returns the number of rows.
-func RenderTable(destination io.Writer, source io.Reader, location *time.Location) (rowCount int, err error) {
+// table for a terminal, with times in location. It sorts the series by their labels unless isOrdered, and returns the number of rows.
+func RenderTable(destination io.Writer, source io.Reader, location *time.Location, isOrdered bool) (rowCount int, err error) {
 	reader := csv.NewReader(source)
 	header, err := reader.Read()
 	if err != nil {
 		return 0, fmt.Errorf("reading the result's header: %w", err)
 	}
 	labelCount := slices.Index(header, "timestamp")
+	if labelCount < 0 {
+		labelCount = slices.Index(header, binColumn)
+	}
 	if labelCount < 0 {
 		return 0, fmt.Errorf("the result's header %.200q has no column timestamp", header)
 	}
@@ -41,7 +44,9 @@ func RenderTable(destination io.Writer, source io.Reader, location *time.Locatio
 		if len(records) == 0 {
 			break
 		}
-		slices.SortStableFunc(records, func(a, b []string) int { return slices.Compare(a[:labelCount], b[:labelCount]) })
+		if !isOrdered {
+			slices.SortStableFunc(records, func(a, b []string) int { return slices.Compare(a[:labelCount], b[:labelCount]) })
+		}
 		table := tabwriter.NewWriter(destination, 0, 0, 2, ' ', 0)
 		for _, record := range slices.Insert(records, 0, slices.Clone(header)) {
 			for column, cell := range record {

@@ -62,6 +62,16 @@ func (d *Decoder) DecodePage(page []byte) (err error) {
 			if decoder.Err() == nil {
 				err = d.VisitBuckets(&d.Series, d.buckets)
 			}
+		case record == recordSketchedBucket && d.VisitBuckets != nil:
+			sketch := aggregate.DecodeSketch(&decoder)
+			if d.decodeBuckets(&decoder, decoder.Byte()); len(d.buckets) != 1 {
+				decoder.Fail()
+			}
+			if decoder.Err() == nil {
+				d.buckets[0].Sketch = sketch
+				err = d.VisitBuckets(&d.Series, d.buckets)
+				d.buckets[0].Sketch = nil // The buffers outlast the query.
+			}
 		case record == recordNames:
 			encoded := decoder.Bytes()
 			if len(pageNames) < maxPageNameLists {

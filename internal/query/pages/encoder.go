@@ -28,6 +28,8 @@ const (
 	recordPackedReadings        // Like recordReadings; see packing.go.
 	recordPackedLatest          // One reading for each of some series of the current source, which have the current names.
 	recordEarlierNames          // The index of a recordNames of this page, whose names become current.
+	_                           // Optional in release 0.5.0.
+	recordSketchedBucket        // A sketch, and then a record of the one bucket that it belongs to.
 )
 
 const (
@@ -150,11 +152,25 @@ func (e *Encoder) AppendReadings(timestamps []int64, values *codec.Column) error
 
 // AppendBuckets takes 1 to MaxChunkBuckets buckets.
 func (e *Encoder) AppendBuckets(buckets []aggregate.Bucket, needed aggregate.Statistics) error {
+	if needed&aggregate.StatisticSketch != 0 {
+		return e.appendSketchedBuckets(buckets, needed)
+	}
 	if err := e.BeginRecord(); err != nil {
 		return err
 	}
 	e.Page = AppendBucketRecord(e.Page, buckets, needed)
 	return nil
+}
+
+// appendSketchedBuckets gives each bucket its own record, since one sketch may fill a page.
+func (e *Encoder) appendSketchedBuckets(buckets []aggregate.Bucket, needed aggregate.Statistics) (err error) {
+	for index := 0; index < len(buckets) && err == nil; index++ {
+		if err = e.BeginRecord(); err == nil {
+			e.Page, err = aggregate.AppendSketch(append(e.Page, recordSketchedBucket), buckets[index].Sketch)
+			e.Page = AppendBucketRecord(e.Page, buckets[index:index+1], needed)
+		}
+	}
+	return err
 }
 
 // AppendBucketRecord appends one record with the needed statistics of buckets.

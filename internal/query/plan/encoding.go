@@ -24,7 +24,11 @@ const (
 
 // AppendRequest appends the request that has another node execute p on assigned.
 func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
-	dst = wire.AppendBool(append(dst, protocolVersion, byte(p.Operation)), assigned.Linearizable)
+	version := byte(protocolVersion)
+	if p.Aggregation.IsAnalysis() {
+		version = analysisProtocolVersion
+	}
+	dst = wire.AppendBool(append(dst, version, byte(p.Operation)), assigned.Linearizable)
 	dst = AppendShards(dst, assigned.Shards)
 	dst = wire.AppendUvarints(dst, uint64(p.Range.Min), uint64(p.Range.Max), uint64(p.Timeout), uint64(p.MaxSeries),
 		uint64(p.LatestBefore), uint64(p.MinGap))
@@ -50,7 +54,11 @@ func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
 	if p.NeedsWholeNames {
 		packing = packingWholeNames
 	}
-	return wire.AppendBool(append(dst, packing), p.FiltersLabels)
+	dst = wire.AppendBool(append(dst, packing), p.FiltersLabels)
+	if version == analysisProtocolVersion {
+		dst = appendAnalysis(dst, aggregation)
+	}
+	return dst
 }
 
 func appendGrouping(dst []byte, grouping *aggregate.Grouping) []byte {
@@ -81,7 +89,8 @@ func AppendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
 // DecodeRequest reverses AppendRequest, and prepares the plan.
 func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	decoder := wire.NewDecoder(encoded)
-	if version := decoder.Byte(); version != protocolVersion {
+	version := decoder.Byte()
+	if version != protocolVersion && version != analysisProtocolVersion {
 		return nil, Assignment{}, fmt.Errorf("%w: query protocol version %d, expected %d", ErrUnavailable, version, protocolVersion)
 	}
 	readInt64 := func() int64 { return int64(decoder.Uvarint()) }
@@ -122,6 +131,9 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	}
 	if decoder.Len() > 0 {
 		p.FiltersLabels = decoder.Bool()
+	}
+	if version == analysisProtocolVersion {
+		decodeAnalysis(&decoder, aggregation)
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, Assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

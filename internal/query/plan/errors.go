@@ -16,9 +16,9 @@ import (
 // Every error of a Service wraps one of these, unless it comes from the caller's visitor or context.
 var (
 	ErrInvalid     = aggregate.ErrInvalid
-	ErrLimit       = errors.New("query limit exceeded") // A narrower query may succeed.
-	ErrOverloaded  = errors.New("too many queries")     // The same query may succeed later.
-	ErrUnavailable = errors.New("shard unavailable")    // The same query may succeed later.
+	ErrLimit       = aggregate.ErrLimit              // A narrower query may succeed.
+	ErrOverloaded  = errors.New("too many queries")  // The same query may succeed later.
+	ErrUnavailable = errors.New("shard unavailable") // The same query may succeed later.
 	ErrTimeout     = errors.New("query timed out")
 )
 

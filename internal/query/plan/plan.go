@@ -87,6 +87,8 @@ func (p *Plan) Prepare() (err error) {
 	}
 	if p.Operation == OperationAggregate || p.Operation == OperationWindows {
 		p.Evaluation, err = aggregate.NewPlan(p.Aggregation, p.Windows, p.Range, p.Now)
+	} else if p.Aggregation.IsAnalysis() {
+		err = p.Aggregation.Validate()
 	}
 	return err
 }

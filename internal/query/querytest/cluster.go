@@ -32,7 +32,8 @@ type Options struct {
 	// AllowsPeerReads lets any replica serve a linearizable read.
 	AllowsPeerReads       bool
 	NodeCount, ShardCount int
-	MemoryBytes           int64 // Default: 256 MiB.
+	MemoryBytes           int64                   // Default: 256 MiB.
+	Format                *topology.ClusterFormat // Nil allows every format.
 	// WrapTransport, if set, lets a test intercept the calls of a node.
 	WrapTransport func(node topology.NodeID, base query.Transport) query.Transport
 	// WrapRouter, if set, lets a test change the plans of all nodes.
@@ -83,7 +84,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		config := query.Config{
 			Router: directory.NewRouter(directory.Config{Layout: sharding.Layout{ShardCount: options.ShardCount, ShardKey: ShardKey}}),
 			Node:   node, Engine: engine{c, node}, Transport: listener,
-			Placement: c.ListReplicas, Queue: admission.NewQueue(admission.CountCores()), Memory: budget,
+			Placement: c.ListReplicas, Queue: admission.NewQueue(admission.CountCores()), Memory: budget, Format: options.Format,
 		}
 		if options.WrapTransport != nil {
 			config.Transport = options.WrapTransport(node, listener)

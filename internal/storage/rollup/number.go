@@ -43,14 +43,14 @@ func compareNumbers(a, b Number) int {
 		return order
 	}
 	return cmp.Or(
-		cmp.Compare(a.computeRoundingError(aFloat), b.computeRoundingError(bFloat)),
+		cmp.Compare(a.ComputeRoundingError(aFloat), b.ComputeRoundingError(bFloat)),
 		cmp.Compare(a.Value().Type(), b.Value().Type()),
 		cmp.Compare(int64(math.Float64bits(aFloat)), int64(math.Float64bits(bFloat))),
 	)
 }
 
-// computeRoundingError returns n minus rounded, where rounded is n.Float64().
-func (n Number) computeRoundingError(rounded float64) int64 {
+// ComputeRoundingError returns n minus rounded, where rounded is n.Float64().
+func (n Number) ComputeRoundingError(rounded float64) int64 {
 	switch {
 	case n.Kind != row.KindInt && n.Kind != row.KindUint:
 		return 0

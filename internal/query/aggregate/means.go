@@ -1,0 +1,117 @@
+package aggregate
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+)
+
+// maxChunkMeans is the number of means from which a meanReader passes them on.
+const maxChunkMeans = 2048
+
+// meanReader turns a series into one float reading per time bucket: the mean, at the bucket's start.
+// It builds no Bucket, since a power curve has millions of steps with one reading each.
+type meanReader struct {
+	evaluator *Evaluator
+	locator   bucketLocator
+	visit     ChunkVisitor
+
+	open   rollup.Summary // Of the bucket that covers bounds.
+	bounds row.TimeRange
+
+	timestamps []int64
+	means      codec.Column
+}
+
+// readMeans visits the means of the readings that satisfy the conditions. Without conditions, it reads rollups.
+func (m *meanReader) readMeans(reader *store.Reader, series catalog.Selection, visit ChunkVisitor) (err error) {
+	e := m.evaluator
+	m.visit, m.open, m.timestamps = visit, rollup.Summary{}, m.timestamps[:0]
+	m.means.Reset()
+	if len(e.plan.aggregation.Conditions) > 0 {
+		err = e.joiner.ReadSeries(reader, series, e.plan.Range, false, func(timestamps []int64, values *codec.Column) error {
+			return m.addReadings(0, timestamps, values, 0, len(timestamps))
+		})
+	} else {
+		err = reader.Scan(series, e.plan.Range, &store.Scanner{
+			VisitReadings: m.addReadings, VisitRecords: m.addRecords, MaxWidth: e.scanner.MaxWidth,
+			Omitted: functionDefinitions[FunctionMean].statistics.listOmittedFields(),
+		})
+	}
+	if err != nil {
+		return err
+	}
+	m.closeBucket()
+	return m.flushMeans(1)
+}
+
+func (m *meanReader) appendMean(kind row.Kind, bits uint64) {
+	m.timestamps = append(m.timestamps, m.bounds.Min)
+	m.means.Kinds, m.means.Bits = append(m.means.Kinds, kind), append(m.means.Bits, bits)
+}
+
+func (m *meanReader) closeBucket() {
+	if m.open.Count == 0 {
+		return
+	}
+	mean := m.open.Mean()
+	if math.IsNaN(mean) {
+		mean = math.NaN() // It must not look like a staleness marker.
+	}
+	m.appendMean(row.KindFloat64, math.Float64bits(mean))
+	m.open = rollup.Summary{}
+}
+
+func (m *meanReader) flushMeans(minCount int) error {
+	if len(m.timestamps) < minCount {
+		return nil
+	}
+	err := m.visit(m.timestamps, &m.means)
+	m.timestamps = m.timestamps[:0]
+	m.means.Reset()
+	return err
+}
+
+func (m *meanReader) addReadings(_ row.FieldIndex, timestamps []int64, values *codec.Column, first, limit int) error {
+	timestamps = timestamps[:limit]
+	for start := first; start < limit; {
+		if m.open.Count == 0 || timestamps[start] > m.bounds.Max {
+			m.closeBucket()
+			m.bounds = m.locator.locate(timestamps[start])
+			kind, bits := values.Kinds[start], values.Bits[start]
+			if start+1 < limit && timestamps[start+1] > m.bounds.Max && kind.Type() == row.TypeFloat && rollup.IsNumeric(kind, bits) {
+				m.appendMean(kind, bits)
+				start++
+				continue
+			}
+		}
+		end := start + countThrough(timestamps[start:], m.bounds.Max)
+		m.open.AddColumn(timestamps, values, start, end)
+		start = end
+	}
+	return cmp.Or(m.flushMeans(maxChunkMeans), m.evaluator.output.ChargeWork(limit-first))
+}
+
+// addRecords takes the leading records that each lie within one bucket.
+func (m *meanReader) addRecords(_ row.FieldIndex, records []rollup.Record) (count int, err error) {
+	for ; count < len(records); count++ {
+		summary := &records[count].Summary
+		if m.open.Count == 0 || summary.FirstTimestamp > m.bounds.Max {
+			m.closeBucket()
+			m.bounds = m.locator.locate(summary.FirstTimestamp)
+			if m.locator.Calendar != CalendarNone && m.evaluator.splitsRollup(m.bounds) {
+				return count, m.evaluator.snapshot.Floors().ReportSplitRollup()
+			}
+		}
+		if summary.LastTimestamp > m.bounds.Max {
+			break
+		}
+		m.open.MergeExtremes(summary)
+	}
+	return count, cmp.Or(m.flushMeans(maxChunkMeans), m.evaluator.output.ChargeWork(BucketCost*count))
+}
