@@ -119,23 +119,32 @@ func TestDistantZonesMoveNoLeader(t *testing.T) {
 }
 
 func TestStarvedNodesKeepTheirLeaderUntilItFails(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		check := s.forbidElections()
-		// As input queues up on all nodes, frames take longer and longer. Then the leader stalls for several election timeouts.
-		for _, delay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond} {
-			s.network.fixedDelay = delay
-			s.writeFor(4*time.Second, check)
-		}
-		for range 3 {
-			s.a.pausedUntil = s.now + 2*time.Second
-			s.writeFor(6*time.Second, check)
-		}
-		s.network.fixedDelay = 100 * time.Millisecond
-		s.setIsolated(s.a, true)
-		s.writeFor(6*time.Second, func() {})
-		if leader := s.findLeader(0); leader == nil || leader == s.a {
-			s.fail("no other node leads 6s after node %d was cut off", s.a.id)
-		}
-		s.setIsolated(s.a, false)
-	})
+	for _, test := range []struct {
+		delays               []time.Duration
+		pauseCount           int
+		pause, pauseInterval time.Duration
+	}{
+		{[]time.Duration{100 * time.Millisecond, 200 * time.Millisecond}, 3, 2 * time.Second, 6 * time.Second},
+		{[]time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond}, 5, 1200 * time.Millisecond, 4 * time.Second},
+	} {
+		runScenario(t, func(s *scenario) {
+			check := s.forbidElections()
+			// As input queues up on all nodes, frames take longer and longer. Then the leader stalls for several election timeouts.
+			for _, delay := range test.delays {
+				s.network.fixedDelay = delay
+				s.writeFor(4*time.Second, check)
+			}
+			for range test.pauseCount {
+				s.a.pausedUntil = s.now + test.pause
+				s.writeFor(test.pauseInterval, check)
+			}
+			s.network.fixedDelay = 100 * time.Millisecond
+			s.setIsolated(s.a, true)
+			s.writeFor(6*time.Second, func() {})
+			if leader := s.findLeader(0); leader == nil || leader == s.a {
+				s.fail("no other node leads 6s after node %d was cut off", s.a.id)
+			}
+			s.setIsolated(s.a, false)
+		})
+	}
 }
