@@ -86,7 +86,12 @@ func (s *selection) compileReference(reference *influxql.VarRef, scope expressio
 		if scope.isCondition {
 			return func(current *frame) value { return makeString(current.slots[slot].text) }
 		}
-		return func(current *frame) value { return current.slots[slot] }
+		return func(current *frame) value {
+			if s.subqueries != nil && current.slots[slot].kind != kindNull { // A subquery's tags count as its columns.
+				current.isPresent = true
+			}
+			return current.slots[slot]
+		}
 	}
 	slot := s.allocateSlot(s.fieldSlots, reference.Val)
 	readField := func(current *frame) value {

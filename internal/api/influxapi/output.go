@@ -56,18 +56,14 @@ func (s *selection) writeResult(sink resultSink) error {
 		}
 		return nil
 	}
-	times := s.times
-	if slices.ContainsFunc(s.statement.Fields, needsEarlierInput) {
-		times = s.extendRange(1)
-	}
 	scan := &rowScan{selection: s, fields: s.listFields(), consume: output.writeFrame, isLimited: s.statement.Limit > 0}
 	switch {
 	case s.depth > 0 || len(s.transformations) > 0: // A value that is computed from readings must not silently lack expired ones.
-		return scan.readRetained(times)
+		return scan.readRetained(s.times)
 	case s.subqueries == nil && s.condition == nil && s.filters == nil && s.orderMask != 0 && s.statement.Limit == 1 && s.statement.Offset == 0:
-		return scan.readLatest(times)
+		return scan.readLatest(s.times)
 	}
-	return scan.readRange(times)
+	return scan.readRange(s.times)
 }
 
 // writeFrame takes the frames of each group in order.

@@ -94,13 +94,18 @@ func (x *execution) visitLatest(selectors selectorUnion, times row.TimeRange, vi
 
 // markTags gives the type influxql.Tag to the names in condition that are tags. A name without a type that is
 // compared with text is a tag, unless the measurements have a field of that name and no such tag.
+// An unknown name is no tag in an equation of two names, or farm = "north" would hold wherever farm is absent.
 func (x *execution) markTags(condition influxql.Expr, measurements selectorUnion) error {
 	var candidates []*influxql.VarRef
+	equatesNames := map[*influxql.VarRef]bool{}
 	influxql.WalkFunc(condition, func(node influxql.Node) {
 		if comparison, isBinary := node.(*influxql.BinaryExpr); isBinary && mayBeText(comparison.LHS) && mayBeText(comparison.RHS) {
-			for _, operand := range []influxql.Expr{comparison.LHS, comparison.RHS} {
-				if reference, isReference := operand.(*influxql.VarRef); isReference && reference.Type == influxql.Unknown {
+			left, _ := comparison.LHS.(*influxql.VarRef)
+			right, _ := comparison.RHS.(*influxql.VarRef)
+			for _, reference := range []*influxql.VarRef{left, right} {
+				if reference != nil && reference.Type == influxql.Unknown {
 					candidates = append(candidates, reference)
+					equatesNames[reference] = comparison.Op == influxql.EQ && left != nil && right != nil
 				}
 			}
 		}
@@ -128,7 +133,7 @@ func (x *execution) markTags(condition influxql.Expr, measurements selectorUnion
 		if err != nil {
 			return err
 		}
-		if slices.Contains(fields, reference.Val) {
+		if equatesNames[reference] || slices.Contains(fields, reference.Val) {
 			reference.Type = influxql.AnyField
 		}
 	}

@@ -54,6 +54,10 @@ func (c *subqueryCollector) beginSeries(header *seriesHeader) (err error) {
 			c.cellIndexes = append(c.cellIndexes, index)
 		}
 	}
+	if len(c.cellIndexes) == 0 && len(c.current.tags) > 0 { // The statement names only tags, whose rows an unnamed slot provides.
+		c.current.columns = []column{{slot: c.allocateSlot(c.fieldSlots, "")}}
+		c.cellIndexes = append(c.cellIndexes, 0)
+	}
 	return c.reserveBytes(columnBytes * len(c.cellIndexes))
 }
 

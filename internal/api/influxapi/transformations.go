@@ -3,7 +3,6 @@ package influxapi
 import (
 	"cmp"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -148,14 +147,4 @@ func (t *transformation) addToWindow(number float64, length int) value {
 		}
 	}
 	return makeFloat(t.windowSum / float64(length))
-}
-
-// needsEarlierInput reports whether column has a transformation that reads a bucket before the range.
-func needsEarlierInput(column *influxql.Field) (isNeeded bool) {
-	influxql.WalkFunc(column, func(node influxql.Node) {
-		if call, isCall := node.(*influxql.Call); isCall && call.Name != "cumulative_sum" && slices.Contains(transformationNames, call.Name) {
-			isNeeded = true
-		}
-	})
-	return isNeeded
 }

@@ -1,0 +1,50 @@
+package influxapi
+
+import (
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// newCounterFixture holds the counter energy of two turbines, which rises by 1 in each second. The expected answers are those of InfluxDB 1.6.
+func newCounterFixture(t *testing.T) *fixture {
+	f := newFixture(t, querytest.Options{})
+	for second := range int64(40) {
+		f.writeReading("a", "energy", second, row.IntValue(second))
+		f.writeReading("b", "energy", second, row.IntValue(100+second))
+	}
+	return f
+}
+
+func TestTransformedReadingsStayWithinTheRangeOfTheOuterQuery(t *testing.T) {
+	const increases = "SELECT sum(d) FROM (SELECT difference(energy) AS d FROM m GROUP BY turbine) WHERE time >= 10s AND time < 30s"
+	newCounterFixture(t).requireAnswers(t, [][2]string{
+		{increases, `"values":[[10,38]]`},
+		{increases + " GROUP BY time(10s)", `"values":[[10,18],[20,20]]`},
+		{increases + " GROUP BY time(10s) ORDER BY time DESC", `"values":[[20,-18],[10,-20]]`},
+	})
+}
+
+func TestOuterQueryMayNameOnlyTheTagsOfItsSubquery(t *testing.T) {
+	const latest = " FROM (SELECT last(energy) FROM m GROUP BY turbine)"
+	newCounterFixture(t).requireAnswers(t, [][2]string{
+		{"SELECT count(turbine)" + latest, `"values":[[0,2]]`},
+		{"SELECT distinct(turbine)" + latest, `"values":[[0,"a"],[0,"b"]]`},
+		{"SELECT count(distinct(turbine::tag))" + latest + " WHERE time >= 0s AND time < 20s GROUP BY time(10s)", `"values":[[0,2],[10,2]]`},
+		{"SELECT turbine" + latest, `"values":[[39,"a"],[39,"b"]]`},
+		{"SELECT turbine" + latest + " WHERE last > 100", `"values":[[39,"b"]]`},
+		{"SELECT absent" + latest, `[{"statement_id":0}]`},
+	})
+}
+
+func TestUnknownNameEqualsNoOtherName(t *testing.T) {
+	f := newCounterFixture(t)
+	f.Write(querytest.MakeKey(row.MeasurementLabel, "m", "farm", "north", "turbine", "c"), 0, row.NamedField{Name: "energy", Value: row.IntValue(1)})
+	f.requireAnswers(t, [][2]string{
+		{`SELECT count(energy) FROM m WHERE farm = "north"`, `[{"statement_id":0}]`},
+		{`SELECT count(energy) FROM m WHERE site = "north"`, `[{"statement_id":0}]`},
+		{`SELECT count(energy) FROM m WHERE site = ''`, `"values":[[0,81]]`},
+		{`SELECT count(energy) FROM m WHERE turbine = turbine`, `"values":[[0,81]]`},
+	})
+}
