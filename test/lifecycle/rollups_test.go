@@ -140,5 +140,5 @@ func TestRestoredClusterListsOnlyTheDeclaredDirections(t *testing.T) {
 	directory := t.TempDir()
 	requireOutput(t, node, "", "backup", directory)
 	restored := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Backup: directory})
-	requireOutput(t, restored.Nodes[0], `.*"} pitch`+"\n", "retention", "set", "--readings", formatPeriod(3), "--confirm")
+	requireOutput(t, restored.Nodes[0], "nacelle_position; pitch\n", "retention", "set", "--readings", formatPeriod(3), "--confirm")
 }
