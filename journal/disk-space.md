@@ -36,11 +36,15 @@ With that alone, the small node filled completely in two of two runs. By reading
 It now resumes only with its whole reserve, and the margin of a node with peers is at least four windows, 96 MiB, or half of its data. Both of two runs then ended `healthy`, with at least 30 MiB free at every sample.
 Those tiny disks now take 10.3 instead of 13.0 million readings; from 3 GiB of data the margin is unchanged. The simulation had missed all this, because its writes are slow.
 
+A burst of 9 MB/s overran the margin of a 24 MiB disk, so that one shard's flush did not fit. Its reservation then refused the rewrite that would have freed 6 MiB of another shard, for good.
+A rewrite now ignores that reservation while a flush keeps failing (`TestDeletionFreesADiskOnWhichAFlushDoesNotFit`). Ignoring it always would let a rewrite fail flushes that fit.
+
 **Cost.** Server CPU seconds for 14 s at 2 million readings/s, alternately, on shared cores: 6.39, 5.93, 8.31 and 6.51 without, and 7.68, 5.81, 7.04 and 7.35 with it. The noise exceeds any difference.
 In a profile at 4 million readings/s, the poll had 1 of 288 samples, and the wrappers around the system calls none. The ballast had 63 MiB there. Merges stop earlier than before, at the reserve.
 
 **Simulation.** 400 seeds of `TestCommandsFreeDisksThatWritesHaveFilled` pass, and three mutants fail it. The mutant without the smaller segments at first survived 400 seeds: the leader merged
 the emptied segments into one, whose download frees space by itself. Half of the seeds now never merge.
 
-**What remains.** Whether a deletion of part of a segment fits depends on its remainder. Temporary files of queries, a restore, and the copies that a forced recovery
+**What remains.** A paused follower that needs segments does not help its shard commit. Letting those downloads into the reserve would help only while it lags by less than that, and otherwise cost it the reserve at every restart of a peer.
+Whether a deletion of part of a segment fits depends on its remainder. Temporary files of queries, a restore, and the copies that a forced recovery
 quarantines reserve nothing.

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
@@ -27,7 +29,9 @@ const (
 // ComputeDiskDemand returns the free space that the node needs in order to free more.
 func (h *Host) ComputeDiskDemand() diskspace.Demand {
 	var storedBytes, largestBytes int64
+	isFlushBlocked := false
 	for _, g := range h.sortedGroups {
+		isFlushBlocked = isFlushBlocked || g.isFlushFailing(h.now) && errors.Is(g.flushFailure.err, syscall.ENOSPC)
 		totalBytes, fileBytes := g.store.MeasureFiles()
 		storedBytes += totalBytes
 		largestBytes = max(largestBytes, fileBytes)
@@ -39,6 +43,8 @@ func (h *Host) ComputeDiskDemand() diskspace.Demand {
 		RewriteBytes: min(largestBytes, storedBytes/rewriteReserveDivisor),
 		// A follower that resumes receives its leaders' windows at once, which need space in the log and for a flush.
 		MarginBytes: max(min(storedBytes/reserveMarginDivisor, maxReserveMarginBytes), h.computeBurstBytes(storedBytes)),
+
+		IsFlushBlocked: isFlushBlocked,
 	}
 }
 

@@ -35,11 +35,15 @@ func (f *jobFailure) isPersistent(now uint64) bool {
 	return f.err != nil && now-f.firstTick >= diskProblemTicks
 }
 
+func (g *group) isFlushFailing(now uint64) bool {
+	return g.flushFailure.isPersistent(now) && g.sealedIndex > g.durableIndex
+}
+
 // DiskStatus returns the present failures of the node's disk.
 func (h *Host) DiskStatus() (status DiskStatus) {
 	status.IsExhausted = h.maintenance.isDiskExhausted
 	for _, g := range h.sortedGroups {
-		if g.flushFailure.isPersistent(h.now) && g.sealedIndex > g.durableIndex {
+		if g.isFlushFailing(h.now) {
 			status.WriteFailure = fmt.Errorf("flushing shard %d: %w", g.shard, g.flushFailure.err)
 		}
 		if g.mergeFailure.isPersistent(h.now) && g.store.NeedsMerge() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -29,6 +30,8 @@ type hostMesh struct {
 	heldFrames map[meshLink][][]byte
 	// appliedCount counts the commands that leaderNode has applied in remoteShard.
 	appliedCount int
+	// servesCalls lets the nodes download files from each other.
+	servesCalls bool
 }
 
 type meshEnvironment struct {
@@ -46,6 +49,17 @@ func (env meshEnvironment) Send(node topology.NodeID, frame []byte) bool {
 		m.deliverFrames(link, frame)
 	}
 	return true
+}
+
+func (env meshEnvironment) Call(ctx context.Context, node topology.NodeID, request []byte) ([]byte, error) {
+	if !env.mesh.servesCalls {
+		return env.pairEnvironment.Call(ctx, node, request)
+	}
+	reply, err := env.mesh.nodes[node].PrepareCall(request)
+	if err != nil {
+		return nil, err
+	}
+	return reply(ctx)
 }
 
 func (m *hostMesh) deliverFrames(link meshLink, frames ...[]byte) {

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // writeRandomRows commits rowCount rows of 20 fields for each turbine, at multiples of interval.
@@ -76,4 +78,80 @@ func TestRollupsLeaveTheSpaceForADeletion(t *testing.T) {
 			}
 		})
 	}
+}
+
+// writeNoise commits incompressible readings of turbine t1.
+func (m *hostMesh) writeNoise(shard topology.ShardID, sizeBytes int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
+	for timestamp := 0; timestamp < sizeBytes/8; {
+		command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+		for end := timestamp + 4096; timestamp < end; timestamp++ {
+			command = row.AppendNamedRow(command, key, int64(timestamp), row.NamedField{Name: "power", Value: row.IntValue(random.Int64())})
+		}
+		write := &Write{Parts: []Part{{Shard: shard, Command: command}}, Done: func() {}}
+		m.nodes[originNode].StartWrite(write)
+		m.awaitCommit(write, 2)
+	}
+}
+
+// A burst has left less free space than one shard's flush needs. Only the rewrite of another shard's segment can make room for it.
+func TestDeletionFreesADiskOnWhichAFlushDoesNotFit(t *testing.T) {
+	const burstShard, freeBytes = remoteShard + 1, 1 << 20
+	disk := memfs.New()
+	allocator := diskspace.NewAllocator(disk, "/")
+	m := newHostMesh(t, func(options *HostOptions) {
+		options.MemoryBytes = 64 << 20
+		if options.Node == leaderNode {
+			options.FS, options.Shared = disk, store.NewShared(store.SharedOptions{Disk: allocator})
+		}
+	})
+	h := m.nodes[leaderNode]
+	runSeconds := func(count int) {
+		for range count {
+			allocator.SetDemand(h.ComputeDiskDemand())
+			m.runTicks(int(ticksPerSecond))
+		}
+	}
+	m.writeNoise(remoteShard, 2*freeBytes)
+	m.runTicks(int(idleSealTicks + ticksPerSecond))
+	m.writeNoise(burstShard, freeBytes*3/2)
+	disk.SetCapacity(disk.UsedBytes() + freeBytes)
+	h.groups.find(burstShard).sealMemtable()
+	runSeconds(int(2 * diskProblemTicks / ticksPerSecond))
+	if h.DiskStatus().WriteFailure == nil {
+		t.Fatal("the disk has no write failure, expected one of the flush")
+	}
+	m.requireCommandOutcome(encodeTestDeletion(t, row.AllTime), Committed)
+	runSeconds(int(idleSealTicks / ticksPerSecond))
+	if err := h.DiskStatus().WriteFailure; err != nil {
+		t.Fatalf("the disk has the failure %q after the deletion, expected none", err)
+	}
+}
+
+// The follower's disk has room for the segments that it lacks, but only within its reserve.
+func TestKnownIssuePausedFollowerBesideADeadOneBlocksADeletion(t *testing.T) {
+	const pausedNode, freeBytes = leaderNode + 1, 4 << 20
+	disk := memfs.New()
+	allocator := diskspace.NewAllocator(disk, "/")
+	m := newHostMesh(t, func(options *HostOptions) {
+		if options.Node == pausedNode {
+			options.FS, options.Shared = disk, store.NewShared(store.SharedOptions{Disk: allocator})
+		}
+	})
+	m.servesCalls = true
+	allocator.SetDemand(diskspace.Demand{RewriteBytes: 2 * freeBytes})
+	disk.SetCapacity(disk.UsedBytes() + freeBytes)
+	m.recordSpareBytes(exhaustedDisk, pausedNode)
+	m.writeNoise(remoteShard, freeBytes/4)
+	m.runTicks(int(idleSealTicks + ticksPerSecond))
+	m.heldFrames[meshLink{leaderNode - 1, leaderNode}] = nil
+	m.runTicks(2 * ElectionTicks)
+	deletion := m.startCommand(originNode, encodeTestDeletion(t, row.AllTime))
+	m.runTicks(5 * ElectionTicks)
+	var err error
+	if deletion.Outcome != Committed {
+		err = fmt.Errorf("the deletion has outcome %d with reason %q, expected %d", deletion.Outcome, deletion.Reason, Committed)
+	}
+	knownissue.ExpectFailure(t, err)
 }

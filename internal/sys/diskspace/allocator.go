@@ -40,12 +40,17 @@ type Demand struct {
 	FlushBytes   int64 // The segments of the batches that were accepted.
 	RewriteBytes int64 // The output of one rewrite.
 	MarginBytes  int64 // The batches that leaders accept before they learn of a measurement.
+	// IsFlushBlocked means that a flush keeps failing for lack of space. Only a rewrite can end that, so it need not leave FlushBytes.
+	IsFlushBlocked bool
 }
 
 // Headroom returns the free space that a write of the given priority must leave.
 func (d Demand) Headroom(priority Priority) int64 {
 	switch priority {
 	case Reclaim:
+		if d.IsFlushBlocked {
+			return d.ControlBytes / 2
+		}
 		return d.FlushBytes + d.ControlBytes/2
 	case Backlog:
 		return d.FlushBytes + d.ControlBytes + (d.RewriteBytes+d.MarginBytes)/2
