@@ -76,6 +76,8 @@ type execution struct {
 	// The current statement.
 	memory   *query.Reservation
 	warnings []string
+	// listedTags holds the sorted tag keys with which the wildcards of a SELECT of measurements were expanded.
+	listedTags map[*influxql.SelectStatement][]string
 }
 
 // Execute writes the answer to request. The error of a statement is part of the answer, if it would recur and none of
@@ -96,7 +98,7 @@ func (e *Engine) Execute(ctx context.Context, ticket *query.Ticket, request Requ
 	var failure error
 	for index, statement := range statements {
 		x.memory.Release()
-		x.warnings = nil
+		x.warnings, x.listedTags = nil, map[*influxql.SelectStatement][]string{}
 		writer.beginResult(index)
 		if failure != nil {
 			failure = errors.New("not executed")

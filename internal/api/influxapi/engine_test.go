@@ -211,6 +211,45 @@ func TestSlicesOfGroupsGiveTheSameAnswer(t *testing.T) {
 	}
 }
 
+func TestWildcardsNeverMergeSeriesWithANewTag(t *testing.T) {
+	for _, text := range []string{
+		"SELECT sum(v) FROM m GROUP BY *", "SELECT last(v) FROM m GROUP BY *", "SELECT max(v) FROM m GROUP BY /./", "SELECT median(v) FROM m GROUP BY *", "SELECT * FROM m",
+	} {
+		f := newFixture(t, querytest.Options{ShardCount: 1})
+		f.writeReading("a", "v", 1, row.IntValue(1))
+		expected, _ := f.execute(t, Request{Text: text}, Format{})
+		key := querytest.MakeKey(row.MeasurementLabel, "m", "turbine", "a", "blade", "b")
+		f.SetRacingCommand(func() []byte {
+			return row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), key, 2e9, row.NamedField{Name: "v", Value: row.IntValue(5)})
+		})
+		if actual, err := f.execute(t, Request{Text: text}, Format{}); err != nil || !bytes.Equal(actual, expected) || !bytes.Contains(actual, []byte(`"a"`)) {
+			t.Errorf("%s returned %s, %v, expected %s", text, actual, err, expected)
+		}
+	}
+}
+
+// After each read, a batch overwrites all readings. So a bucket that comes from two reads has a spread.
+func TestSlicesEndWithBuckets(t *testing.T) {
+	f := newFixture(t, querytest.Options{ShardCount: 1})
+	f.engine.sliceBytes = 16 << 10
+	key, version := querytest.MakeKey(row.MeasurementLabel, "m", "turbine", "a"), int64(0)
+	buildBatch := func() []byte {
+		version++
+		command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+		for second := range int64(3000) {
+			command = row.AppendNamedRow(command, key, second*1e9, row.NamedField{Name: "v", Value: row.IntValue(version)})
+		}
+		return command
+	}
+	f.ApplyEverywhere(buildBatch())
+	f.SetRacingCommand(buildBatch)
+	for order, expected := range map[string]string{
+		"ASC": "[[0,0],[500,0],[1000,0],[1500,0],[2000,0],[2500,0]]", "DESC": "[[2500,0],[2000,0],[1500,0],[1000,0],[500,0],[0,0]]",
+	} {
+		f.requireAnswers(t, [][2]string{{"SELECT spread(v) FROM m WHERE v + 1 > 0 AND time < 3000s GROUP BY time(500s) ORDER BY time " + order, expected}})
+	}
+}
+
 // TestPanelsReadEachShardOnce guards the cost of the queries that dashboards repeat.
 func TestPanelsReadEachShardOnce(t *testing.T) {
 	f := newFixture(t, querytest.Options{ShardCount: 8})

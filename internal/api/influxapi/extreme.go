@@ -49,7 +49,9 @@ func (s *selection) pushExtreme(call *aggregateCall, times row.TimeRange) (remai
 				best, isKnown = candidate, true
 			}
 		}
-		extremes[owner] = best
+		if owner != s.ignoredGroup {
+			extremes[owner] = best
+		}
 		return err
 	})
 	if err != nil {

@@ -137,6 +137,13 @@ func (s *selection) alignToRollups(times row.TimeRange) row.TimeRange {
 }
 
 func (s *selection) buildGrouping() *aggregate.Grouping {
+	if s.ignoredGroup != nil { // The groups must keep the tags that were not listed.
+		dropped := slices.DeleteFunc(slices.Clone(s.listedTags[s.statement]), func(tag string) bool { return slices.Contains(s.dimensions, tag) })
+		if !slices.Contains(s.dimensions, row.BucketLabel) {
+			dropped = append(dropped, row.BucketLabel)
+		}
+		return &aggregate.Grouping{Labels: dropped, Without: true}
+	}
 	return &aggregate.Grouping{Labels: append([]string{row.FieldLabel, row.MeasurementLabel}, s.dimensions...)}
 }
 

@@ -137,7 +137,9 @@ func (r *rowScan) readRange(times row.TimeRange) error {
 	return err
 }
 
-func (r *rowScan) includesGroup(owner *group) bool { return r.onlyGroups == nil || r.onlyGroups[owner] }
+func (r *rowScan) includesGroup(owner *group) bool {
+	return owner != r.ignoredGroup && (r.onlyGroups == nil || r.onlyGroups[owner])
+}
 
 func (r *rowScan) chooseSliceBytes() int {
 	if r.isLimited {
@@ -155,11 +157,25 @@ func (r *rowScan) scaleSlice(extent int64, sizeBytes int) int64 {
 // readGroup reads one group in slices of time, and returns the size of all that it has loaded.
 func (r *rowScan) readGroup(selectors selectorUnion, remaining row.TimeRange) (totalBytes int, err error) {
 	times, width, limitBytes := remaining, int64(math.MaxInt64), r.chooseSliceBytes()
+	splitsBuckets := false
+	// A slice ends with a bucket unless that is too large, so that each aggregate comes from one snapshot of each shard.
 	cutSlice := func(firstTimestamp int64) row.TimeRange {
 		if r.orderMask == 0 {
-			return row.TimeRange{Min: remaining.Min, Max: min(remaining.Max, aggregate.AddClamped(firstTimestamp, width-1))}
+			last := aggregate.AddClamped(firstTimestamp, width-1)
+			if bucket := r.grid.locateBucket(last); bucket.Min > firstTimestamp {
+				last = bucket.Min - 1
+			} else if r.grid.step > 0 && !splitsBuckets {
+				last = bucket.Max
+			}
+			return row.TimeRange{Min: remaining.Min, Max: min(remaining.Max, last)}
 		}
-		return row.TimeRange{Min: max(remaining.Min, aggregate.AddClamped(remaining.Max, 1-width)), Max: remaining.Max}
+		first := aggregate.AddClamped(remaining.Max, 1-width)
+		if bucket := r.grid.locateBucket(first); bucket.Max < remaining.Max {
+			first = bucket.Max + 1
+		} else if r.grid.step > 0 && !splitsBuckets {
+			first = bucket.Min
+		}
+		return row.TimeRange{Min: max(remaining.Min, first), Max: remaining.Max}
 	}
 	for {
 		result, err := r.readSlice(selectors, times, limitBytes)
@@ -169,6 +185,10 @@ func (r *rowScan) readGroup(selectors selectorUnion, remaining row.TimeRange) (t
 		case errors.Is(err, errSliceFull):
 			width = max(1, int64(uint64(result.times.Max-result.times.Min)/4))
 			narrowed := cutSlice(result.times.Min)
+			if narrowed == times {
+				splitsBuckets = true
+				narrowed = cutSlice(result.times.Min)
+			}
 			if narrowed == times { // The readings of one timestamp are bounded only by the memory of a query.
 				limitBytes = math.MaxInt
 			}

@@ -47,6 +47,9 @@ type selection struct {
 
 	groups        map[string]*group
 	groupIdentity []byte
+	// ignoredGroup is nil unless wildcards were expanded. It takes the sources with a tag that was not listed then, which would
+	// otherwise lack a column or join a wrong group. They were created during the request, so the answer may omit them.
+	ignoredGroup *group
 }
 
 // group is one series of the result.
@@ -102,6 +105,9 @@ func (x *execution) compileSelection(statement *influxql.SelectStatement, outer 
 	}
 	if err := s.checkColumns(hasOwnStep); err != nil {
 		return nil, err
+	}
+	if _, hasWildcards := x.listedTags[statement]; hasWildcards {
+		s.ignoredGroup = &group{labels: make([]string, 1+len(s.dimensions)), points: make([][]point, len(s.aggregates))}
 	}
 	return s, s.compileCondition(condition)
 }
@@ -268,6 +274,11 @@ func (s *selection) allocateSlot(slots map[string]int, name string) int {
 
 // findGroup returns the group of the source with the given key.
 func (s *selection) findGroup(key []byte) (*group, error) {
+	for name, _, rest, ok := row.CutLabel(key); ok && s.ignoredGroup != nil; name, _, rest, ok = row.CutLabel(rest) {
+		if _, isListed := slices.BinarySearch(s.listedTags[s.statement], string(name)); !isListed && !isReservedLabel(string(name)) {
+			return s.ignoredGroup, nil
+		}
+	}
 	s.groupIdentity = wire.AppendBytes(s.groupIdentity[:0], row.FindLabel(key, row.MeasurementLabel))
 	for _, tag := range s.dimensions {
 		s.groupIdentity = wire.AppendBytes(s.groupIdentity, row.FindLabel(key, tag))

@@ -31,6 +31,9 @@ func (x *execution) expandWildcards(statement *influxql.SelectStatement) (err er
 	if err != nil {
 		return err
 	}
+	if listSubqueries(statement) == nil {
+		x.listedTags[statement] = tags
+	}
 	var dimensions influxql.Dimensions
 	for _, dimension := range statement.Dimensions {
 		if !isWildcard(dimension.Expr) {
