@@ -392,3 +392,37 @@ func TestMaxSeriesHoldsAfterANodeFails(t *testing.T) {
 		t.Errorf("Readings returned %v, expected ErrLimit", err)
 	}
 }
+
+// The remaining shards are read from the coordinator's own replicas, whose latest readings arrive without pages.
+func TestMaxSeriesOfLatestReadingsHoldsAfterANodeFails(t *testing.T) {
+	const shardCount, turbineCount = 12, 3000
+	var cluster *querytest.Cluster
+	writeField := func(name string, count int) {
+		for index := range count {
+			cluster.Write(querytest.MakeKey("turbine", fmt.Sprintf("%0400d", index)), origin, row.NamedField{Name: name, Value: row.IntValue(1)})
+		}
+	}
+	beforeRetry := sync.OnceFunc(func() {
+		writeField("new_power", turbineCount/10)
+		for shard := range topology.ShardID(shardCount) {
+			cluster.SetLeader(shard, 2)
+		}
+	})
+	cluster = querytest.NewCluster(t, interceptCalls(querytest.Options{NodeCount: 2, ShardCount: shardCount},
+		func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+			answer, err := truncateAnswer(800_000, call)
+			if err != nil {
+				return nil, err
+			}
+			return closeObserver{answer, beforeRetry}, nil
+		}))
+	for shard := range topology.ShardID(shardCount) {
+		cluster.SetLeader(shard, 1)
+	}
+	writeField("power", turbineCount)
+	request := makeRequest(t, `{__name__=~".*power"}`)
+	request.MaxSeries = turbineCount
+	if err := cluster.Services[1].Latest(t.Context(), request, func(*query.LatestReadings) error { return nil }); !errors.Is(err, query.ErrLimit) {
+		t.Errorf("Latest returned %v, expected ErrLimit", err)
+	}
+}

@@ -114,10 +114,6 @@ func (s *stream) deliverPage(part *cursor, page []byte, unfinished bool) error {
 		}
 		return s.forwardPage(part, page, unfinished)
 	})
-	// A node reports one count for all its shards, so the coordinator cannot keep that of the delivered ones when it retries the others.
-	if err == nil && s.decoder != nil && s.plan.Operation < plan.OperationSeries {
-		err = s.failQuery(s.plan.CheckSeriesCount(s.decoder.Series.Ordinal))
-	}
 	if err == nil && !unfinished {
 		part.output.Unlock()
 	}
@@ -149,5 +145,10 @@ func (s *stream) runConsumer(part *cursor, consume func() error) error {
 		return err
 	}
 	s.hasDelivered = true
-	return s.failQuery(s.pacer.RunPaced(s.ctx, consume))
+	err := s.pacer.RunPaced(s.ctx, consume)
+	// A node reports one count for all its shards, so the coordinator cannot keep that of the delivered ones when it retries the others.
+	if err == nil && s.decoder != nil && s.plan.Operation < plan.OperationSeries {
+		err = s.plan.CheckSeriesCount(s.decoder.Series.Ordinal)
+	}
+	return s.failQuery(err)
 }
