@@ -436,6 +436,21 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Prometheus"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/read:
+    post:
+      summary: Prometheus remote read
+      description: The body is a ReadRequest in a snappy block. Its accepted_response_types chooses the response.
+      x-roles: [read]
+      parameters:
+        - {$ref: "#/components/parameters/consistency"}
+        - {$ref: "#/components/parameters/timeout"}
+        - {$ref: "#/components/parameters/maxSeries"}
+      requestBody: {required: true, content: {application/x-protobuf: {}}}
+      responses:
+        "200":
+          description: A ReadResponse in a snappy block, or frames of ChunkedReadResponse. Series are sorted by their labels
+          content: {application/x-protobuf: {}, application/x-streamed-protobuf: {}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/retention:
     get:
       summary: The retention periods and floors

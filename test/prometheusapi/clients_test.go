@@ -70,6 +70,8 @@ func TestClients(t *testing.T) {
 	t.Run("promtool", f.checkPromtool)
 	t.Run("Grafana dashboard", f.checkDashboard)
 	t.Run("Prometheus configuration", f.checkPrometheusConfiguration)
+	t.Run("remote read", f.checkRemoteRead)
+	t.Run("rules", f.checkRules) // It kills the cluster, so it is last.
 }
 
 func (f fixture) checkGoClient(t *testing.T) {

@@ -31,7 +31,8 @@ type answerStream struct {
 	contentType string
 	hasStarted  bool // The status has been sent.
 
-	isCompressed bool
+	isCompressed    bool
+	contentEncoding string // Set if the producer's protocol compresses the body by itself.
 
 	spool spool.File
 }
@@ -60,10 +61,15 @@ func serveAnswer(response http.ResponseWriter, request *http.Request, service *q
 		write = func(sink query.AnswerSink) error { return produceCompressed(sink, produce) }
 	}
 	if err := service.ShareAnswer(request.Context(), key, answer.writePiece, write); err != nil {
-		answer.abortIfStarted(err)
-		setWriteTimeout(response, clientStallTimeout) // The query may have been interrupted.
-		writeQueryError(response, err)
+		answer.fail(err)
 	}
+}
+
+// fail sends an error status or, once bytes have been sent, aborts the response.
+func (a *answerStream) fail(cause error) {
+	a.abortIfStarted(cause)
+	setWriteTimeout(a.response, clientStallTimeout) // The query may have been interrupted.
+	writeQueryError(a.response, cause)
 }
 
 // writePiece is a query.AnswerSink.
@@ -92,6 +98,8 @@ func (a *answerStream) Write(data []byte) (int, error) {
 		if a.isCompressed {
 			a.response.Header().Set("Content-Encoding", "gzip")
 			a.response.Header().Set("Vary", "Accept-Encoding")
+		} else if a.contentEncoding != "" {
+			header.Set("Content-Encoding", a.contentEncoding)
 		}
 	}
 	setWriteTimeout(a.response, clientStallTimeout)

@@ -68,7 +68,7 @@ routes:
 	for _, route := range (&Server{node: startSingleNode(t)}).buildRoutes().routes {
 		method, path, isAPI := strings.Cut(route.pattern, " /api/v1/")
 		for _, prefix := range foreignPaths {
-			if !isAPI || strings.HasPrefix(path, prefix) {
+			if !isAPI || strings.HasPrefix(path, prefix) || path == "read" { // As a prefix, it would exempt "readings".
 				continue routes
 			}
 		}

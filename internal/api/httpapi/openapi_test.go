@@ -79,6 +79,9 @@ func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 		{"GET /api/v1/gaps?match[]=power&start=0&max_gap=1m", "", http.StatusOK},
 		{"GET /api/v1/query?query=power&time=2", "", http.StatusOK},
 		{"GET /api/v1/query?query=(", "", http.StatusBadRequest},
+		{"POST /api/v1/read?consistency=follower&timeout=1m&max_series=9", "\x00", http.StatusOK},
+		{"POST /api/v1/read", "\x02\x04\x10\x01", http.StatusOK}, // It accepts STREAMED_XOR_CHUNKS.
+		{"POST /api/v1/read", "power", http.StatusBadRequest},
 		{"GET /api/v1/label/_bucket/values", "", http.StatusOK},
 		{"GET /api/v1/cluster", "", http.StatusOK},
 		{"POST /api/v1/nodes/n1/drain", "", http.StatusConflict},

@@ -77,6 +77,7 @@ func registerPrometheusRoutes(routes *routeTable, service *query.Service, loadRe
 		routes.add("GET /api/v1/"+path, roleRead, handler)
 		routes.add("POST /api/v1/"+path, roleRead, handler)
 	}
+	routes.add("POST /api/v1/read", roleRead, admitQuery(service, api.serveRemoteRead))
 }
 
 // parseMultipartBody adds the fields of a multipart form to those of request, as Prometheus does.

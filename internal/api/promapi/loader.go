@@ -73,24 +73,33 @@ func (l *loader) collectSeries(ctx context.Context, matchers []*labels.Matcher, 
 		if err != nil {
 			return err
 		}
-		points := *reserved
 		floats = values.AppendFloats(floats[:0])
-		for index, millisecond := range timestamps {
-			if hasNanoseconds {
-				millisecond = aggregate.TruncateTimestamp(millisecond)
-			}
-			point := promql.FPoint{T: millisecond, F: floats[index]}
-			if values.Kinds[index] == row.KindString {
-				point.F = math.Float64frombits(value.StaleNaN)
-			}
-			if last := len(points) - 1; last >= 0 && points[last].T == millisecond {
-				points = points[:last] // The engine needs distinct timestamps.
-			}
-			points = append(points, point)
-		}
-		*reserved = points
+		*reserved = appendPoints(*reserved, timestamps, hasNanoseconds, values.Kinds, floats)
 		return nil
 	})
+}
+
+// appendPoints appends readings as Prometheus sees them: the last of each millisecond, and a staleness marker for a string.
+func appendPoints(points []promql.FPoint, timestamps []int64, hasNanoseconds bool, kinds []row.Kind, floats []float64) []promql.FPoint {
+	for index, millisecond := range timestamps {
+		if hasNanoseconds {
+			millisecond = aggregate.TruncateTimestamp(millisecond)
+		}
+		point := promql.FPoint{T: millisecond, F: floats[index]}
+		if kinds[index] == row.KindString {
+			point.F = math.Float64frombits(value.StaleNaN)
+		}
+		if last := len(points) - 1; last >= 0 && points[last].T == millisecond {
+			points = points[:last]
+		}
+		points = append(points, point)
+	}
+	return points
+}
+
+// selectMilliseconds returns the window of all readings in the closed range from start to end.
+func selectMilliseconds(start, end int64) aggregate.Windows {
+	return aggregate.Windows{FirstEnd: end, Step: 1, Length: max(0, end-start+1), Count: 1, Function: aggregate.WindowReadings}
 }
 
 // loadMatrix returns the value of a range selector, which needs no evaluation.
@@ -245,7 +254,7 @@ type querier struct {
 
 // Select loads nothing yet: the engine calls it also for rewritten selectors, and then ignores the result.
 func (q querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	windows := aggregate.Windows{FirstEnd: hints.End, Step: 1, Length: max(0, hints.End-hints.Start+1), Count: 1, Function: aggregate.WindowReadings}
+	windows := selectMilliseconds(hints.Start, hints.End)
 	return &lazySeriesSet{load: func() ([]promql.Series, error) { return q.loader.loadSeries(ctx, matchers, windows) }}
 }
 

@@ -48,7 +48,7 @@ func (f *File) Append(data []byte, maxTotalBytes int64) (err error) {
 func (f *File) SizeBytes() int64 { return f.sizeBytes }
 
 // NewReader returns a reader of the current content.
-func (f *File) NewReader() io.Reader { return io.NewSectionReader(f.file, 0, f.sizeBytes) }
+func (f *File) NewReader() *io.SectionReader { return io.NewSectionReader(f.file, 0, f.sizeBytes) }
 
 // Close empties f.
 func (f *File) Close() {

@@ -1,0 +1,21 @@
+# Remote read
+
+**Problem.** Rules need a Prometheus server that sees the readings. The protocol has two responses: one snappy block of samples, which is all that Prometheus 2.42 accepts, and frames of XOR chunks, whose series must be sorted by their labels.
+
+| Option | Outcome |
+|---|---|
+| `remote.NewReadHandler` over a `storage.Queryable` | Its package brings the SDKs of AWS, Azure and Google, gRPC and the OpenTelemetry collector into the server: 779 packages. It answers most errors with 500, and compiles regular expressions without a limit. Not built |
+| `prompb` and `chunkenc` alone | Chosen. The framing is three lines |
+
+**Order.** Labels sort by the sensor's name first, and shards store by source, so no merge of the shards' streams gives that order.
+
+| Option | Outcome |
+|---|---|
+| List the series, then read them in sorted batches | One fan-out per batch, and each sees another snapshot of its shard. A failure comes after bytes were sent. Not built |
+| Encode in the order of arrival into a temporary file, and sort the extents | Chosen. Memory is one frame and the labels. Every failure of a shard precedes the status line. The first byte waits for the last shard |
+
+**Frames.** Prometheus's server splits a series at 1 MiB, but its client makes a separate series of each frame. Frames here hold up to 32 MiB, below the client's limit of 50 MB.
+
+**Failed reads.** Prometheus turns an error of remote read into a warning. No status code avoids that, so the sample rules have an alert on absent readings, and `keep_firing_for`.
+
+**A wrong guess.** The first test restarted Prometheus with an empty data directory, and expected it to restore its alerts from the `ALERTS_FOR_STATE` that it had written back. It does not: its rule manager evaluates through remote read, but restores from local storage alone.
