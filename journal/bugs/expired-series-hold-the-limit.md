@@ -12,7 +12,7 @@
 Only the leader applies the limit, so no entry, ID or format changes. A floor, a deletion or a new term invalidates the count, and it is repeated after 10 minutes.
 
 **What remains.** Expired series keep their memory until they are deleted (`TestExpiredSeriesKeepTheirMemoryUntilADeletion`). One that is written again stays exempt until the next count (`TestRewrittenExpiredSeriesCountAgainAfterTheRecount`).
-No fix of the latter was attempted: known series are always written, so the same writes in another order exceed the limit even with an exact count. The limit on memory holds in both cases, and both are documented as limits.
+No fix of the latter was attempted: known series are always written, so the same writes in another order exceed the limit even with an exact count. The limit on memory holds in both cases, and the first is documented as a limit. The second stays a known issue (`TestKnownIssueRewrittenExpiredSeriesStaysExempt`), because an exact count would refuse the new series.
 
 **Cost.** One lookup of the latest reading per series and count, only on shards that have reached the limit. Not measured on a large shard.
 

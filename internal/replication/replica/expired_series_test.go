@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func (m *hostMesh) requireCommandOutcome(command []byte, expected Outcome) {
@@ -43,7 +45,8 @@ func TestExpiredSeriesDoNotCountTowardTheLimit(t *testing.T) {
 	m.requireCommandOutcome(encodeSecondDayBatch("second"), SeriesLimit)
 }
 
-func TestRewrittenExpiredSeriesCountAgainAfterTheRecount(t *testing.T) {
+// newMeshWithRewrittenExpiredSeries returns a shard that has readings of 3 series, which is its limit.
+func newMeshWithRewrittenExpiredSeries(t *testing.T) *hostMesh {
 	m := newHostMesh(t)
 	m.nodes[leaderNode].options.SeriesLimitPerShard = 3
 	m.requireCommandOutcome(encodeSecondDayBatch("first"), Committed)
@@ -52,6 +55,24 @@ func TestRewrittenExpiredSeriesCountAgainAfterTheRecount(t *testing.T) {
 	for _, field := range []string{"third", "first", "second"} { // The first of these makes the leader count 3 expired series.
 		m.requireCommandOutcome(encodeBatchAt(2*segment.Day, field), Committed)
 	}
+	return m
+}
+
+func TestRewrittenExpiredSeriesCountAgainAfterTheRecount(t *testing.T) {
+	m := newMeshWithRewrittenExpiredSeries(t)
 	m.runTicks(int(expiredRecountTicks))
 	m.requireCommandOutcome(encodeBatchAt(2*segment.Day, "fourth"), SeriesLimit)
+}
+
+func TestKnownIssueRewrittenExpiredSeriesStaysExempt(t *testing.T) {
+	m := newMeshWithRewrittenExpiredSeries(t)
+	part := m.startCommand(originNode, encodeBatchAt(2*segment.Day, "fourth"))
+	m.runTicks(ElectionTicks)
+	var err error
+	if part.Outcome == Committed {
+		err = errors.New("a fourth series with readings was committed, expected a refusal at the limit of 3")
+	} else if part.Outcome != SeriesLimit {
+		t.Fatalf("outcome is %d with reason %q, expected a commit or a refusal", part.Outcome, part.Reason)
+	}
+	knownissue.ExpectFailure(t, err)
 }
