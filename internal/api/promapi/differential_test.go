@@ -34,6 +34,8 @@ type fixture struct {
 	metrics []labels.Labels
 	samples []map[int64]float64 // By millisecond.
 	model   []promql.Series
+	// minTolerance is the relative error that compareRequest accepts for any expression.
+	minTolerance float64
 }
 
 // writeSample stores a reading at an offset within its millisecond that is fixed, so that a correction replaces it.
@@ -43,6 +45,10 @@ func (f *fixture) writeSample(series int, millisecond int64, reading row.Value) 
 		timestamp += int64(uint64(millisecond) * 2654435761 % 1e6)
 	}
 	writeReading(f.cluster, f.metrics[series], timestamp, reading)
+	f.recordSample(series, millisecond, reading)
+}
+
+func (f *fixture) recordSample(series int, millisecond int64, reading row.Value) {
 	f.samples[series][millisecond] = math.Float64frombits(value.StaleNaN)
 	if reading.Kind != row.KindString {
 		f.samples[series][millisecond] = reading.Float64()
@@ -192,7 +198,7 @@ func (f *fixture) compareRequest(t *testing.T, request Request) int {
 	subject.minRelabeledSamples = pickItem(f.random, 0, defaultMinRelabeledSamples)
 	expected, actual := reference.Exec(ctx), executeRequest(t, subject, request)
 	// Only sums depend on the order of their terms. A standard deviation near zero has the square root of their error.
-	tolerance := 0.0
+	tolerance := f.minTolerance
 	if strings.Contains(request.Expression, "std") {
 		tolerance = 1e-6
 	} else if strings.Contains(request.Expression, "sum") || strings.Contains(request.Expression, "avg") {

@@ -140,6 +140,12 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadCall(ctx, node, found) })
 			return
 		}
+		if node.Func.Name == "absent_over_time" {
+			if found, ok := r.matchLeaf(node.Args[0], times); ok {
+				r.loads = append(r.loads, func(ctx context.Context) error { return r.loadPresence(ctx, node, found) })
+				return
+			}
+		}
 		if node.Func.Name == "info" { // Its second argument is not evaluated as a selector.
 			r.hasUnknownCost = true
 			return
@@ -231,6 +237,13 @@ func (r *rewriter) loadLeaf(ctx context.Context, found leaf) error {
 		found.attachSeries(series)
 	}
 	return err
+}
+
+// loadPresence gives absent_over_time one sample for each window that has any.
+func (r *rewriter) loadPresence(ctx context.Context, node *parser.Call, found leaf) error {
+	found.windows.Function = aggregate.WindowPresent
+	node.Args = buildLookup(found.selector).Args
+	return r.loadLeaf(ctx, found)
 }
 
 func (r *rewriter) loadAggregation(ctx context.Context, node *parser.AggregateExpr, found leaf) error {

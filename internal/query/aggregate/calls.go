@@ -35,7 +35,7 @@ func (c Call) IsSupported() bool {
 	return slices.Contains(callableFunctions, c.Name) && (c.Name != "quantile_over_time" || c.Argument >= 0 && c.Argument <= 1)
 }
 
-// callEvaluator slides a plan's windows over one series at a time. It holds the readings of one window.
+// callEvaluator slides a plan's windows over one series at a time. It holds the readings of one window, unless that is long.
 type callEvaluator struct {
 	*windower
 	function  promql.FunctionCall
@@ -47,6 +47,9 @@ type callEvaluator struct {
 	points    []promql.FPoint
 	start     int // The points before it have left the windows.
 	nextIndex int // Of the first window that has not been evaluated.
+
+	isLong       bool // The windows of the current series from nextIndex on are left to longFunction.
+	longFunction longFunction
 }
 
 func newCallEvaluator(owner *windower) *callEvaluator {
@@ -67,6 +70,21 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 	if err := e.beginSeries(field); err != nil {
 		return err
 	}
+	if e.isLong {
+		return e.output.ChargeWork(end - start)
+	}
+	if err := e.appendPoints(timestamps, values, start, end); err != nil {
+		return err
+	}
+	if err := e.evaluateWindows(e.plan.windows.findWindow(TruncateTimestamp(timestamps[end-1]))); err != nil {
+		return err
+	}
+	e.isLong = e.isWindowLong()
+	return e.output.ChargeWork(end - start)
+}
+
+// appendPoints adds the numbers among the readings [start, end) to points.
+func (e *callEvaluator) appendPoints(timestamps []int64, values *codec.Column, start, end int) error {
 	if err := e.reservePoints(end - start); err != nil {
 		return err
 	}
@@ -91,10 +109,7 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 		}
 	}
 	e.points = points[:count]
-	if err := e.evaluateWindows(e.plan.windows.findWindow(TruncateTimestamp(timestamps[end-1]))); err != nil {
-		return err
-	}
-	return e.output.ChargeWork(end - start)
+	return nil
 }
 
 // reservePoints makes room for count more points, within the memory limit of a query.
@@ -131,12 +146,8 @@ func (e *callEvaluator) evaluateWindows(endIndex int) error {
 			e.nextIndex = min(windows.findWindow(points[0].T), endIndex) - 1
 			continue
 		}
-		e.window[0].Floats = points[:count]
-		e.helper.Ts = end
-		result, _ := e.function(e.scalars, e.window, e.arguments, &e.helper)
-		e.helper.Out = result[:0]
-		if len(result) > 0 {
-			if err := e.emitValue(end, makeFloat(result[0].F)); err != nil {
+		if result, isDefined := e.callFunction(points[:count], end); isDefined {
+			if err := e.emitValue(end, makeFloat(result)); err != nil {
 				return err
 			}
 		}
@@ -146,8 +157,25 @@ func (e *callEvaluator) evaluateWindows(endIndex int) error {
 	}
 }
 
-func (e *callEvaluator) finishWindows() error {
-	err := e.evaluateWindows(e.plan.windows.Count)
+// callFunction applies Prometheus's function to the points of the window that ends at the millisecond end.
+func (e *callEvaluator) callFunction(points []promql.FPoint, end int64) (result float64, isDefined bool) {
+	e.window[0].Floats = points
+	e.helper.Ts = end
+	samples, _ := e.function(e.scalars, e.window, e.arguments, &e.helper)
+	e.helper.Out = samples[:0]
+	if len(samples) == 0 {
+		return 0, false
+	}
+	return samples[0].F, true
+}
+
+func (e *callEvaluator) finishWindows() (err error) {
+	if e.isLong {
+		err = e.evaluateLongWindows()
+	} else {
+		err = e.evaluateWindows(e.plan.windows.Count)
+	}
+	e.isLong = false
 	e.points = e.points[:0]
 	e.start = 0
 	e.nextIndex = 0
