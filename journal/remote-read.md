@@ -12,9 +12,9 @@
 | Option | Outcome |
 |---|---|
 | List the series, then read them in sorted batches | One fan-out per batch, and each sees another snapshot of its shard. A failure comes after bytes were sent. Not built |
-| Encode in the order of arrival into a temporary file, and sort the extents | Chosen. Memory is one frame and the labels. Every failure of a shard precedes the status line. The first byte waits for the last shard |
+| Encode in the order of arrival into a temporary file, and sort the extents | Chosen. Memory is the labels and 2 MiB. Every failure of a shard precedes the status line. The first byte waits for the last shard |
 
-**Frames.** Prometheus's server splits a series at 1 MiB, but its client makes a separate series of each frame. Frames here hold up to 32 MiB, below the client's limit of 50 MB.
+**Frames.** Prometheus's server splits a series at 1 MiB, but its client makes a separate series of each frame. The first version built a frame in memory, so a node with 1 GiB split 30 days of a 2 Hz sensor in three. Now the checksum comes from a second read of the file, and a frame holds up to 48 MB on any node, below the client's limit of 50 MB.
 
 **Failed reads.** Prometheus turns an error of remote read into a warning. No status code avoids that, so the sample rules have an alert on absent readings, and `keep_firing_for`.
 

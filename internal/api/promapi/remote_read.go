@@ -38,8 +38,9 @@ var matchTypes = map[prompb.LabelMatcher_Type]labels.MatchType{
 // RemoteRead is a valid request of Prometheus's remote read protocol.
 type RemoteRead struct {
 	// IsChunked selects the response type STREAMED_XOR_CHUNKS, in place of SAMPLES.
-	IsChunked bool
-	queries   []remoteQuery
+	IsChunked       bool
+	queries         []remoteQuery
+	frameLimitBytes int64
 }
 
 type remoteQuery struct {
@@ -66,7 +67,7 @@ func DecodeRemoteRead(body io.Reader, ticket *query.Ticket) (*RemoteRead, error)
 	if err := chargeMatchers(request.Queries, ticket); err != nil {
 		return nil, err
 	}
-	read := &RemoteRead{queries: make([]remoteQuery, len(request.Queries))}
+	read := &RemoteRead{queries: make([]remoteQuery, len(request.Queries)), frameLimitBytes: maxFrameBytes}
 	for index, encoded := range request.Queries {
 		if read.queries[index], err = convertRemoteQuery(encoded); err != nil {
 			return nil, fmt.Errorf("%w: query %d: %w", query.ErrInvalid, index, err)
@@ -160,7 +161,7 @@ func (r *RemoteRead) Execute(ctx context.Context, service *query.Service, ticket
 	defer memory.Release()
 	var encoder responseEncoder = &sampleEncoder{service: service, memory: memory}
 	if r.IsChunked {
-		chunks := newChunkEncoder(service, memory)
+		chunks := &chunkEncoder{memory: memory, frameLimitBytes: r.frameLimitBytes}
 		defer chunks.file.Close()
 		encoder = chunks
 	}

@@ -56,6 +56,7 @@ func executeRemoteRead(service *query.Service, body []byte) (response []byte, er
 	if err != nil {
 		return nil, err
 	}
+	read.frameLimitBytes = 1 << 20
 	err = read.Execute(context.Background(), service, ticket, query.Request{Timeout: time.Minute}, func(data []byte, _ bool) error {
 		response = append(response, data...)
 		return nil
