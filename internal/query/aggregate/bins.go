@@ -19,6 +19,8 @@ const (
 	maxBinCount = 100_000
 	// maxBinNumber keeps the centers of bins distinct in the digits of ComputeBinCenter.
 	maxBinNumber = 1e13
+	// edgeTolerance exceeds the relative rounding error of a quotient of decimals. 0.3 / 0.2 is just below the edge 1.5.
+	edgeTolerance = 0x1p-50
 	// recentBinCount is the size of the table that saves most lookups in binner.indexes.
 	recentBinCount = 1024
 )
@@ -96,7 +98,8 @@ func (b *binner) locateBins(results, _ []int64, values *codec.Column) error {
 	width := b.plan.aggregation.BinWidth
 	b.floats = values.AppendFloats(b.floats[:0])
 	for index, number := range b.floats {
-		switch bin := math.Floor(number/width + 0.5); {
+		quotient := number / width
+		switch bin := math.Floor(quotient + math.Abs(quotient)*edgeTolerance + 0.5); {
 		case values.Kinds[index] != row.KindString && math.Abs(bin) <= maxBinNumber:
 			results[index] = int64(bin)
 		case values.Kinds[index] == row.KindString || !rollup.IsFinite(number):
