@@ -100,6 +100,9 @@ func (s *selection) compileReference(reference *influxql.VarRef, scope expressio
 		}
 		return current.slots[slot]
 	}
+	if scope == (expressionScope{}) {
+		readField = s.fillReadings(readField)
+	}
 	if kind, isCast := castKinds[reference.Type]; isCast {
 		return func(current *frame) value { return readField(current).castTo(kind) }
 	}
@@ -108,7 +111,7 @@ func (s *selection) compileReference(reference *influxql.VarRef, scope expressio
 	}
 	tagSlot := s.allocateSlot(s.tagSlots, reference.Val)
 	return func(current *frame) value {
-		if current.slots[slot].kind == kindNull {
+		if current.slots[slot].kind == kindNull && current.slots[tagSlot].kind != kindNull {
 			return current.slots[tagSlot]
 		}
 		return readField(current)

@@ -59,6 +59,25 @@ func (s *selection) convertFillValue() value {
 	return makeFloat(number)
 }
 
+// fillReadings applies fill to a field that is absent from a row of readings, as in SELECT a + b FROM m fill(0).
+func (s *selection) fillReadings(readField evaluator) evaluator {
+	if s.fill != influxql.NumberFill && s.fill != influxql.PreviousFill {
+		return readField
+	}
+	previous := new(value)
+	s.previousReadings = append(s.previousReadings, previous)
+	return func(current *frame) value {
+		reading := readField(current)
+		switch {
+		case reading.kind != kindNull || len(s.aggregates) > 0:
+			*previous = reading
+		case s.fill == influxql.NumberFill:
+			return s.convertFillValue()
+		}
+		return *previous
+	}
+}
+
 func (c *fillCursor) advance() {
 	c.hasNext = true
 	switch {

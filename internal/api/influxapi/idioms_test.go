@@ -48,3 +48,15 @@ func TestUnknownNameEqualsNoOtherName(t *testing.T) {
 		{`SELECT count(energy) FROM m WHERE turbine = turbine`, `"values":[[0,81]]`},
 	})
 }
+
+func TestFillAppliesToFieldsThatARowOfReadingsLacks(t *testing.T) {
+	f := newCounterFixture(t)
+	f.writeReading("a", "rare", 1, row.IntValue(7))
+	f.requireAnswers(t, [][2]string{
+		{"SELECT energy + rare, turbine FROM m WHERE turbine = 'a' fill(0) LIMIT 3", `"values":[[0,0,"a"],[1,8,"a"],[2,2,"a"]]`},
+		{"SELECT rare FROM m WHERE energy >= 0 fill(0)", `"values":[[1,7]]`},
+		{"SELECT energy FROM m WHERE rare = 0 fill(0)", `[{"statement_id":0}]`},
+		{"SELECT rare, energy FROM m GROUP BY turbine fill(previous) LIMIT 3", `"values":[[0,null,0],[1,7,1],[2,7,2]]`},
+		{"SELECT rare, energy FROM m GROUP BY turbine fill(previous) LIMIT 3", `"values":[[0,null,100],[1,null,101],[2,null,102]]`},
+	})
+}

@@ -73,6 +73,9 @@ func (o *rowOutput) writeFrame(current *group, input *frame) error {
 		for _, state := range o.transformations {
 			*state = transformation{window: state.window[:0]}
 		}
+		for _, previous := range o.previousReadings {
+			*previous = value{}
+		}
 	}
 	input.isPresent = false
 	for index, column := range o.columns {

@@ -42,6 +42,8 @@ type selection struct {
 	columns         []evaluator
 	aggregates      []*aggregateCall
 	transformations []*transformation
+	// previousReadings holds the state of each fillReadings, within one series.
+	previousReadings []*value
 	// hasPlainFields and hasTransformedFields mean that a column names a field or tag outside any aggregate, without or within a transformation.
 	hasPlainFields, hasTransformedFields bool
 
