@@ -1,6 +1,6 @@
 # PromQL over long windows
 
-**Problem.** The shards ran Prometheus's range functions on one window's readings, at 48 bytes each. 30 days of a 2 Hz sensor are 5.2 million readings, so `increase` got 422 unless the node had about 6 GiB.
+**Problem.** The shards ran Prometheus's range functions on one window's readings, at 48 bytes each. 30 days of a 2 Hz sensor are 5.2 million readings, so `increase` got 422 on a node of ordinary size.
 
 | Option | Outcome |
 |---|---|

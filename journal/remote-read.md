@@ -19,3 +19,15 @@
 **Failed reads.** Prometheus turns an error of remote read into a warning. No status code avoids that, so the sample rules have an alert on absent readings, and `keep_firing_for`.
 
 **A wrong guess.** The first test restarted Prometheus with an empty data directory, and expected it to restore its alerts from the `ALERTS_FOR_STATE` that it had written back. It does not: its rule manager evaluates through remote read, but restores from local storage alone.
+
+**Measurements.** Three shared cores, 1 GiB per node, three runs, in milliseconds. Prometheus 3.16's client library decoded the chunks in a manual check; the tests run Prometheus 2.42, which accepts only samples.
+
+| Read | Samples | Chunks |
+|---|---|---|
+| One 2 Hz series, 15 minutes | 1.2 to 1.6 | 0.8 to 2.6 |
+| The same, a day | 15 to 29 | 13 to 18 |
+| The same, 30 days (36 MB) | 422 | 401 to 446 |
+| 20,000 series of 2 samples, three nodes | 89 to 105 | 101 to 149 |
+| 20,000 series of 200 samples (32 MB) | Not measured | 563 to 646 |
+
+With a peer killed 50 ms into the last read, the response had the same bytes. With the coordinator killed, the client reported an incomplete body.
