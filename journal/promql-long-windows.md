@@ -31,4 +31,4 @@ One node on three shared cores, one 2 Hz series, three runs in milliseconds. The
 
 The random test against the engine passed at its first run. Its coverage showed that no band overflowed, so that has a directed case.
 
-**Left.** `double_exponential_smoothing` has two scalar arguments, and a `Call` carries one. `mad_over_time` starts again whenever the median moves. Runs would also speed up short windows that overlap much.
+**Left.** Each step is a read of its own, which lists the rows of its source in the memtable again. `double_exponential_smoothing` has two scalar arguments, and a `Call` carries one. `mad_over_time` starts again whenever the median moves. Runs would also speed up short windows that overlap much.

@@ -64,7 +64,7 @@ func newBurstFixture(t *testing.T, seed uint64) *fixture {
 				elapsed = elapsed/1000*1000 + pickItem[int64](random, 1000, 1000, 1000, 1000, 1000, 60_000, 60_000, 600_000)
 			}
 		}
-		if series == 3 {
+		if series == 5 { // The last series stays in the memtable.
 			f.cluster.Compact()
 		}
 	}
