@@ -148,3 +148,22 @@ func TestStarvedNodesKeepTheirLeaderUntilItFails(t *testing.T) {
 		})
 	}
 }
+
+// A burst delays the frames of all nodes at once, and the first node stalls before any mean latency has risen.
+func TestStallAtTheStartOfAnOverloadMovesNoLeader(t *testing.T) {
+	for _, test := range []struct{ oneWayDelay, stallDuration time.Duration }{
+		{30 * time.Millisecond, 550 * time.Millisecond},
+		{60 * time.Millisecond, 1400 * time.Millisecond},
+	} {
+		t.Run(test.oneWayDelay.String(), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				check := s.forbidElections()
+				s.writeFor(10*time.Second, check)
+				s.network.fixedDelay = test.oneWayDelay
+				s.writeFor(700*time.Millisecond, check)
+				s.a.pausedUntil = s.now + test.stallDuration
+				s.writeFor(3*time.Second, check)
+			})
+		})
+	}
+}

@@ -61,15 +61,15 @@ func (d *failureDetector) recordFrame(from topology.NodeID, now uint64) {
 	peer.longestTicks[0] = max(peer.longestTicks[0], silenceTicks)
 }
 
-// tick calls suspect once for each peer whose silence has reached its threshold.
-func (d *failureDetector) tick(now uint64, suspect func(topology.NodeID)) {
+// tick calls suspect once for each peer whose silence has reached its threshold, which extraTicks extends.
+func (d *failureDetector) tick(now, extraTicks uint64, suspect func(topology.NodeID)) {
 	d.peers = slices.DeleteFunc(d.peers, func(peer peerSilence) bool { return now-peer.lastFrameTick > falseSuspicionBackoffTicks })
 	for index := range d.peers {
 		peer := &d.peers[index]
 		if now%silenceSampleTicks == 0 {
 			peer.longestTicks = [2]uint64{0, peer.longestTicks[0]}
 		}
-		thresholdTicks := max(minSilenceTicks, 2*max(peer.longestTicks[0], peer.longestTicks[1])+1)
+		thresholdTicks := max(minSilenceTicks, 2*max(peer.longestTicks[0], peer.longestTicks[1])+1) + extraTicks
 		silenceTicks := now - peer.lastFrameTick
 		if !peer.isSuspected && now >= peer.backoffTick && silenceTicks >= thresholdTicks && silenceTicks < ElectionTicks {
 			peer.isSuspected = true

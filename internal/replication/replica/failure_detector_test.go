@@ -13,7 +13,7 @@ func TestSuspicionAdaptsToThePeersFrames(t *testing.T) {
 	run := func(tickCount, intervalTicks uint64) {
 		for tick := range tickCount {
 			now++
-			detector.tick(now, func(topology.NodeID) { suspicionTick = now })
+			detector.tick(now, 0, func(topology.NodeID) { suspicionTick = now })
 			if (tick+1)%intervalTicks == 0 {
 				detector.recordFrame(2, now)
 			}

@@ -185,15 +185,20 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 
 // HandleDisconnect reacts to a lost connection, which usually means that node has crashed.
 func (h *Host) HandleDisconnect(node topology.NodeID) {
-	h.suspectNode(node)
+	// While all nodes are slow, they let connections time out without having failed.
+	h.suspectNode(node, h.latency.computeCommonExtraTicks() < ElectionTicks)
 	h.latency.handleDisconnect(node)
 	h.router.HandleDisconnect(node)
 }
 
-// suspectNode starts early elections in the shards that node leads, and confirms reads without it.
-func (h *Host) suspectNode(node topology.NodeID) {
-	// While all nodes are slow, they fall silent and let connections time out without having failed.
-	if h.config.ExtraElectionTicks < ElectionTicks {
+// handleSilence reacts to the failure detector. While all nodes are slow, they fall silent without having failed.
+func (h *Host) handleSilence(node topology.NodeID) {
+	h.suspectNode(node, h.config.ExtraElectionTicks < ElectionTicks)
+}
+
+// suspectNode confirms reads without node. With startsElections it starts early elections in the shards that node leads.
+func (h *Host) suspectNode(node topology.NodeID, startsElections bool) {
+	if startsElections {
 		for _, g := range h.sortedGroups {
 			g.suspectLeader(node)
 			h.queueAdvance(g)

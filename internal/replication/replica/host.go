@@ -162,7 +162,7 @@ func (h *Host) Tick() {
 	h.latency.tick()
 	h.now++
 	h.persistence.tick()
-	h.detector.tick(h.now, h.suspectNode)
+	h.detector.tick(h.now, h.latency.computeExtraSilenceTicks(), h.handleSilence)
 	for _, g := range h.sortedGroups {
 		g.core.Tick()
 		h.queueAdvance(g)

@@ -32,6 +32,8 @@ const (
 	// The election timeout grows by extraElectionFactor times the common latency above minLateTicks, up to maxExtraElectionTicks.
 	extraElectionFactor   = 8
 	maxExtraElectionTicks = 5 * ElectionTicks
+	// It grows by overloadElectionTicks at once when an overload begins, during which single nodes fall silent for over a second.
+	overloadElectionTicks = 2 * ElectionTicks
 )
 
 // latencyMonitor measures how long each node that shares a shard with this one takes to receive a frame, sync and answer, and so
@@ -54,6 +56,8 @@ type latencyMonitor struct {
 	commonTicks float64
 	// overloadExpiry is the tick until which no peer is late.
 	overloadExpiry uint64
+	// answeredOverloadExpiry is overloadExpiry as of the last answer to a probe. So a node that is cut off infers no overload.
+	answeredOverloadExpiry uint64
 	// referenceTicks is scratch space for the latencies of all measured peers.
 	referenceTicks []float64
 }
@@ -170,6 +174,7 @@ func (m *latencyMonitor) handleProbe(from topology.NodeID, record *frame.Latency
 		elapsedTicks := m.now - p.probeTick
 		p.sampleTicks, p.hasSample = elapsedTicks-min(elapsedTicks, record.HoldTicks), true
 		p.probeID = 0
+		m.answeredOverloadExpiry = m.overloadExpiry
 	}
 	if record.IsReceivingLargeFrame {
 		p.restartMeasurement(m.now)
@@ -261,8 +266,32 @@ func (m *latencyMonitor) updateElectionTimeout() {
 		medianTicks = samples[(len(samples)-1)/2]
 	}
 	m.commonTicks = updateMean(m.commonTicks, medianTicks)
-	m.config.ExtraElectionTicks = min(uint64(extraElectionFactor*max(0, m.commonTicks-minLateTicks)), maxExtraElectionTicks)
+	m.config.ExtraElectionTicks = m.computeCommonExtraTicks()
+	if m.isOverloaded() {
+		m.config.ExtraElectionTicks = max(m.config.ExtraElectionTicks, overloadElectionTicks)
+	}
 }
+
+func (m *latencyMonitor) computeCommonExtraTicks() uint64 {
+	return min(uint64(extraElectionFactor*max(0, m.commonTicks-minLateTicks)), maxExtraElectionTicks)
+}
+
+// computeExtraSilenceTicks extends the threshold of the failure detector as soon as most peers answer later than within a tick.
+// That precedes isOverloaded, because the first nodes stall within a second of the start of a burst.
+func (m *latencyMonitor) computeExtraSilenceTicks() uint64 {
+	if len(m.referenceTicks) < 2 {
+		return 0
+	}
+	return uint64(extraElectionFactor * max(0, m.findMedianReference()-1))
+}
+
+// findMedianReference returns the lower median of the peers other than a late one, which is above it. It requires two measured peers.
+func (m *latencyMonitor) findMedianReference() float64 {
+	return m.referenceTicks[(len(m.referenceTicks)-2)/2]
+}
+
+// isOverloaded reports whether most peers have recently been late at the same time, while answers still arrived.
+func (m *latencyMonitor) isOverloaded() bool { return m.now < m.answeredOverloadExpiry }
 
 // estimateReference rises at once and falls gradually, so that one fast answer of an overloaded peer makes no other one late.
 func (p *peerLatency) estimateReference(now uint64) float64 {
@@ -274,8 +303,7 @@ func (m *latencyMonitor) measureLateness(p *peerLatency) uint64 {
 	if !m.isMeasured(p) || len(m.referenceTicks) < 2 {
 		return 0
 	}
-	// A late peer is above the median, so the lower median of the others has this index.
-	medianTicks := m.referenceTicks[(len(m.referenceTicks)-2)/2]
+	medianTicks := m.findMedianReference()
 	if medianTicks > maxReferenceTicks {
 		m.overloadExpiry = m.now + overloadTicks
 	}
