@@ -1,0 +1,73 @@
+# Where the core goes after a burst
+
+## Problem
+
+Nine nodes on one core carry 2.8 M `fleet` readings/s, with a burst of 10 s. Goodput then stayed near 2 M/s, and leaders changed ([source-lookup.md](source-lookup.md), [one-queue.md](one-queue.md)).
+The targets were 85% of the capacity until the backlog is gone, and no leader change. **The first is still missed.**
+
+All runs were on a virtual machine with a load average of 50 to 105, most of them two at a time on separate cores, without a data check.
+
+## The account
+
+**The cluster has two states.** Of three runs with a burst to 6 M/s, two refused nothing, acknowledged up to 6.9 M/s, and had drained the backlog 3 s after the burst (one had `GOMAXPROCS=2`).
+In the third, 26 leaders changed and refusals began. Goodput was about 2.4 M/s for 25 s. Every run at 7.5 or 9 M/s went that way.
+
+Each column is one `perf` profile of the whole core, of 4 to 6 s. The figures are ns per acknowledged reading, and the share of the core.
+
+| | 2.8 M/s, healthy | 6.4 M/s, full without refusals | 2.3 M/s, collapsed |
+|---|---|---|---|
+| Parsing of cached lines | 30 (8%) | 22 (14%) | 26 (6%) |
+| Uncached lines: parsing, the directory, lookups and learning | 4 (1%) | 2 (1%) | 98 (22%) |
+| HTTP, bodies, admission and refusals | 35 (10%) | 22 (14%) | 90 (21%) |
+| Frames, consensus, applying and the WAL | 111 (31%) | 50 (32%) | 86 (20%) |
+| Flushes and merges | 36 (10%) | 36 (23%) | 17 (4%) |
+| First touches ahead of the heap, and garbage collection | 47 (13%) | 1 (1%) | 63 (14%) |
+| The Go scheduler and its monitor thread | 35 (10%) | 19 (12%) | 45 (10%) |
+| Other | 16 (4%) | 5 (3%) | 10 (2%) |
+| Total | 315 (88%) | 156 (100%) | 434 (100%) |
+
+- **No single cause dominates.** Of the 280 ns by which the last two columns differ, uncached lines are 95, attempts 70, memory 60, replication 35 and the runtime 25. Flushes are postponed, which hides 20.
+- **Attempts that never succeed take roughly a tenth of the core.** 1,050 attempts a second had 390 successes. A refusal from the request line costs about 30 µs, and one after its body has been received about 200 µs.
+  Commits that time out (15 a second) and duplicates (31 of 510 proposals) are small beside that.
+- **Learning is a fixed amount of work:** 580,000 looked-up rows, or about 7 s of the core. Goodput returned to 5 M/s as it ended.
+- **The middle column is a lucky capacity.** The heap happened not to grow then. It usually does, as memtables fill, and its first touches take 10 to 17% of the core in every state. About 5 M/s is the fairer figure.
+- **Much of the core does not follow the load:** the runtime, first touches, and the frames and syncs of small batches. A further reading costs roughly 85 ns, so each 9% of overhead takes 1 M/s.
+- Large batches fail more often: an acknowledged one has 6,000 readings, against 8,200.
+
+## Leader changes
+
+A log of each cause showed mostly suspicions by the failure detector, then election timeouts with an extension of 0 to 9 ticks, and a few verdicts on slow leaders.
+The extension followed a mean of answered probes, and the detector only the peer's own earlier silences. The first nodes stall within a second of the burst's start, before either has risen.
+Each election moves the 13 or 14 shards of a node twice.
+
+Now both follow the present latency of the other peers, unanswered probes included:
+
+| Most peers take | Effect |
+|---|---|
+| Over about 25 ms | The detector waits longer, by 8 times the excess |
+| Over 125 ms, while some answers arrive | For 3 s the election timeout is at least 1.2 s longer, and the detector starts no election. A reset connection still does |
+
+| Burst to 7.5 M/s, three pairs on alternating cores | Leader changes from the burst's start | Goodput in its first 25 s, M/s |
+|---|---|---|
+| Before | 50, 35, 39 | 2.26, 1.81, 2.01 |
+| After | 0, 0, 0 | 2.46, 2.13, 1.77 |
+
+The two rules were not measured apart on processes. In `TestStallAtTheStartOfAnOverloadMovesNoLeader` each has a case that failed before.
+The cost follows from the rules: with 60 ms between zones a paused leader is suspected after about 450 ms instead of 175, and with over 125 ms it is replaced after 1.8 s. Neither was timed.
+
+**Left.** With nine nodes, each measures only the two peers that share its shards. A node that stalls beside two fast ones still loses its shards, as it should if it alone is slow.
+That happened before the burst in one of the three runs, and during it in one run with the kernel's default time slices.
+
+## Failed attempts
+
+Goodput is the mean of the 25 s from the burst's start. Unchanged code had 1.8 to 2.5 M/s at 7.5 M/s. None of these is kept.
+
+| Change | Burst, M/s | Goodput, M/s | Why |
+|---|---|---|---|
+| A request that is uncached in its first 4 KiB waits behind all cached ones, in a queue of its own | 9 | 2.1 | Uncached lines fell to 11 to 20% of the core, but each success came with 2 to 5 refusals after the body |
+| And writes queue for 1.5 s during an overload | 9 | 2.3 | Queued bodies grew to 57 MB per node, and their receipt to 15% of the core |
+| The first row, and queued bodies stay in their sockets | 7.5 | 1.8 | Write memory fell from about 30 to 10 MB per node, but the heap grew nearly as fast |
+| And writes queue for 1.5 s | 7.5 | 2.4 | Up to 260 requests a second timed out or were abandoned in the queue |
+| The monitor thread runs under `SCHED_BATCH` | 7.5 | 2.6 | Its share fell only from 7 to 5% |
+
+**Wrong guess:** that keeping uncached retries from displacing cached requests would end the collapse. The retries then circulate for longer, and the nodes learn later.
