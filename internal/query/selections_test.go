@@ -187,3 +187,46 @@ func TestSelectorWithManyMatchersStopsAtTheTimeout(t *testing.T) {
 		t.Fatalf("error = %v after %v, expected %v at once", err, elapsed, query.ErrTimeout)
 	}
 }
+
+// TestCachedSelectionsMatchModel repeats selectors that match enough sources of a shard to be cached, while series are
+// added, deleted and defined again, and while segments replace the memtables.
+func TestCachedSelectionsMatchModel(t *testing.T) {
+	const turbineCount = 80
+	random, written := rand.New(rand.NewPCG(1, 0)), model{}
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	writeReading := func(turbine int, name string, timestamp int64) {
+		key := querytest.MakeKey("farm", fmt.Sprint("f", turbine%2), "turbine", fmt.Sprint("t", turbine))
+		written.write(cluster, key, name, timestamp, row.IntValue(random.Int64N(1000)))
+	}
+	for turbine := range turbineCount {
+		writeReading(turbine, "power", origin)
+	}
+	for step := range 150 {
+		turbine, name := random.IntN(turbineCount+20), []string{"power", "yaw", "pitch"}[random.IntN(3)]
+		if random.IntN(3) == 0 { // With the write below, the number of series often stays the same.
+			selector := fmt.Sprintf(`%s{turbine="t%d"}`, name, random.IntN(turbineCount))
+			cluster.Delete(selector, row.AllTime)
+			for _, deleted := range written.selectSeries(makeRequest(t, selector)) {
+				delete(written, deleted.labels.String())
+			}
+		}
+		writeReading(turbine, name, origin+random.Int64N(3))
+		if random.IntN(30) == 0 {
+			cluster.Compact()
+		}
+		for _, selector := range []string{`{farm="f0"}`, `{farm="f1"}`, `power`, `{farm="f1",__name__=~"p.*"}`, `{farm="f0"}`, `power`} {
+			request, actual := makeRequest(t, selector), map[string][]string{}
+			expected := written.listReadings(request)
+			for series, readings := range expected {
+				expected[series] = readings[len(readings)-1:]
+			}
+			err := cluster.Services[0].Latest(t.Context(), request, collectLatest(t, actual))
+			requireEqualResults(t, fmt.Sprint("step ", step, ": ", selector), err, actual, expected)
+		}
+	}
+	request := makeRequest(t, `{farm="f0"}`)
+	request.MaxSeries = 20
+	if err := cluster.Services[0].Latest(t.Context(), request, collectLatest(t, map[string][]string{})); !errors.Is(err, query.ErrLimit) {
+		t.Errorf("cached selections with max_series = 20 give error %v, expected %v", err, query.ErrLimit)
+	}
+}

@@ -40,23 +40,27 @@ type Replicas interface {
 
 // Executor runs plans on the replicas of one node. It is safe for concurrent use.
 type Executor struct {
-	replicas Replicas
-	budget   *resources.Budget
-	pinned   pinnedMemtables
-	results  *resultCache
+	replicas   Replicas
+	budget     *resources.Budget
+	pinned     pinnedMemtables
+	results    *resultCache
+	selections *selectionCache
 }
 
-// NewExecutor returns an Executor whose result cache is part of the memory of the node that budget belongs to.
+// NewExecutor returns an Executor whose caches are part of the memory of the node that budget belongs to.
 func NewExecutor(replicas Replicas, budget *resources.Budget) *Executor {
 	const partitionCount = 16
-	return &Executor{replicas: replicas, budget: budget, results: cache.New[resultKey, *shardResult](budget.Node, partitionCount)}
+	return &Executor{
+		replicas: replicas, budget: budget, results: cache.New[resultKey, *shardResult](budget.Node, partitionCount),
+		selections: cache.New[selectionKey, cachedSelections](budget.Node, partitionCount),
+	}
 }
 
 // shardTask is the work on one shard.
 type shardTask struct {
 	shard      topology.ShardID
 	snapshot   *store.Snapshot
-	selections []catalog.Selection // Nil if countSeries did not retain them.
+	selections []catalog.Selection // Nil if countSeries did not retain them. They must not be modified.
 	version    catalogVersion      // Of selections.
 }
 
@@ -69,6 +73,8 @@ type execution struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	seriesCount int // Of all tasks, once the header is known.
+	// encodedSelectors identifies the plan's selectors in caches.
+	encodedSelectors string
 
 	// taskMutex guards nextTask, the tasks from that index on, and pins.
 	taskMutex sync.Mutex
@@ -107,6 +113,7 @@ func (x *Executor) Execute(ctx context.Context, p *plan.Plan, assigned plan.Assi
 	defer cancel(nil)
 	e := &execution{executor: x, plan: p, account: usage, sink: sink, ctx: ctx, cancel: cancel, tasks: make([]shardTask, 0, len(results))}
 	e.marksParts, e.outputSemaphore = len(assigned.Shards) > 1 && p.SeparatesShards(), make(chan struct{}, 1)
+	e.encodedSelectors = string(plan.AppendSelectors(make([]byte, 0, 128), p.Selectors))
 	defer e.releaseSnapshots()
 	var answer pages.Header
 	for index, result := range results {

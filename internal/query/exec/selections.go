@@ -3,11 +3,13 @@ package exec
 import (
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/cache"
 )
 
 // maxRetainedSelections bounds the sources, and their fields, that an execution remembers in order to search each catalog only once.
@@ -17,10 +19,42 @@ const maxRetainedSelections = 16384
 type catalogVersion struct {
 	generation  uint64
 	seriesCount int
+	mark        catalog.Mark
 }
 
+// readCatalogVersion returns a version whose definitions are all visible, since the catalog counts them last.
 func readCatalogVersion(snapshot *store.Snapshot) catalogVersion {
-	return catalogVersion{snapshot.Revision().Generation, snapshot.Catalog().SeriesCount()}
+	return catalogVersion{snapshot.Revision().Generation, snapshot.Catalog().SeriesCount(), snapshot.Catalog().Mark()}
+}
+
+// minCachedSelections is the number of sources from which a lookup in the selectionCache is clearly cheaper than a search.
+const minCachedSelections = 16
+
+// selectionCache holds the results of recent searches of each shard's catalog, which dashboards repeat.
+type selectionCache = cache.Cache[selectionKey, cachedSelections]
+
+type selectionKey struct {
+	generation uint64 // It identifies the shard too.
+	selectors  string // From plan.AppendSelectors.
+}
+
+// cachedSelections is immutable, and valid while the catalog has its version.
+type cachedSelections struct {
+	version     catalogVersion
+	selections  []catalog.Selection
+	seriesCount int
+}
+
+// cacheSelections stores a copy of the selections of task.
+func cacheSelections(dst *selectionCache, key selectionKey, task *shardTask, seriesCount int) {
+	var fields []row.FieldIndex
+	selections := make([]catalog.Selection, len(task.selections))
+	for index, selection := range task.selections {
+		selections[index] = selection.Retain(&fields)
+	}
+	// Earlier selections refer to the arrays that fields has outgrown, which are at most four times its size in all.
+	sizeBytes := len(key.selectors) + len(selections)*int(unsafe.Sizeof(selections[0])) + 5*cap(fields)*int(unsafe.Sizeof(fields[0]))
+	dst.Put(key, cachedSelections{task.version, selections, seriesCount}, int64(sizeBytes))
 }
 
 // selectionList retains the selections of some shards, up to maxRetainedSelections.
@@ -41,6 +75,11 @@ func (l *selectionList) release() {
 // searchCatalog counts the matching series of a task, up to maxCount + 1. It sets the task's selections if they fit.
 func (l *selectionList) searchCatalog(w *worker, task *shardTask, maxCount int) (seriesCount int, err error) {
 	task.version = readCatalogVersion(task.snapshot) // Before the search, which may see later definitions.
+	key := selectionKey{task.version.generation, w.encodedSelectors}
+	if cached, isFound := w.executor.selections.Get(key); isFound && cached.version == task.version && cached.seriesCount <= maxCount {
+		task.selections = cached.selections
+		return cached.seriesCount, w.charge(seriesCost)
+	}
 	first := len(l.selections)
 	isRetained := true
 	err = task.snapshot.Catalog().SelectWithBudget(w.plan.Selectors, w.charge, func(selection catalog.Selection) bool {
@@ -56,6 +95,9 @@ func (l *selectionList) searchCatalog(w *worker, task *shardTask, maxCount int) 
 	}
 	if isRetained && seriesCount <= maxCount {
 		task.selections = slices.Clip(l.selections[first:])
+		if len(task.selections) >= minCachedSelections {
+			cacheSelections(w.executor.selections, key, task, seriesCount)
+		}
 	} else {
 		l.selections = l.selections[:first]
 	}
