@@ -42,6 +42,16 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "At the current rate, the disk of {{ $labels.instance }} is full within 7 days."}
+      - alert: SensorlogObjectsLost
+        expr: sensorlog_tiering_lost_objects > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has found missing or damaged objects. Run sensorlog tiering."}
+      - alert: SensorlogTieringFailing
+        expr: sensorlog_tiering_failing > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot use the object store, so its disk fills. Run sensorlog tiering."}
       - alert: SensorlogWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(sensorlog_ingest_request_duration_seconds_bucket[5m]))) > 0.5
         for: 15m

@@ -48,3 +48,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: n1, listener: peer}
             exp_annotations: {summary: "The peer certificate of n1 expires within 21 days."}
+  - name: a lost object alerts at once, and a failing object store after 15 minutes
+    interval: 1m
+    input_series:
+      - {series: 'sensorlog_tiering_lost_objects{instance="n1"}', values: "0 1x20"}
+      - {series: 'sensorlog_tiering_failing{instance="n1"}', values: "0 1x20"}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: SensorlogObjectsLost
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: n1}
+            exp_annotations: {summary: "n1 has found missing or damaged objects. Run sensorlog tiering."}
+      - eval_time: 10m
+        alertname: SensorlogTieringFailing
+      - eval_time: 17m
+        alertname: SensorlogTieringFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n1}
+            exp_annotations: {summary: "n1 cannot use the object store, so its disk fills. Run sensorlog tiering."}

@@ -471,6 +471,37 @@ paths:
         "200": {description: The policies and whether they were applied, content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/tiering:
+    get:
+      summary: The object store, the local and remote bytes, the backlog and each node's error
+      x-roles: [admin]
+      responses:
+        "200": {description: The settings and the state of tiering, content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Check an object store from every node, and move old segments there
+      x-roles: [admin]
+      parameters:
+        - {name: url, in: query, required: true, schema: {type: string}, description: "s3://BUCKET/PREFIX or file:///PATH"}
+        - {name: after, in: query, required: true, schema: {type: string}, description: "Age of a write from which it moves, such as 2d"}
+        - {name: grace, in: query, schema: {type: string}, description: "How long a replaced object stays; default 1d"}
+        - {name: encryption, in: query, schema: {type: string}, description: "AES256 or aws:kms; default: the bucket's"}
+        - {name: kms_key_id, in: query, schema: {type: string}, description: "Key for aws:kms"}
+        - {$ref: "#/components/parameters/precondition"}
+      responses:
+        "200": {description: The settings, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tiering/run:
+    post:
+      summary: Upload all that is due, partial files too
+      x-roles: [admin]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: "From the previous reply, to continue its run"}
+      responses:
+        "200": {description: "The state of tiering, with `done` and `cursor`", content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/delete:
     parameters:
       - {$ref: "#/components/parameters/match"}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ type devCommand struct {
 	Nodes    int    `default:"3" help:"Number of node processes."`
 	Turbines int    `help:"Send the generated readings of this many turbines."`
 	Profile  string `default:"fleet" enum:"tidy,fleet,narrow,reconnect,vibration,history" help:"Generated workload: ${enum}."`
+	Tiering  bool   `help:"Move segments to the directory objects under --data-dir, with --after 0s."`
 
 	Zones       int      `default:"1" help:"Spread the nodes over this many zones."`
 	DataDir     string   `type:"path" placeholder:"DIR" help:"Keep data and logs here (default: a temporary directory, deleted on exit)."`
@@ -104,6 +106,11 @@ func (c *devCommand) supervise(ctx context.Context, cluster *localcluster.Cluste
 	// Another cluster on the same ports would have answered while these nodes failed.
 	if err := errors.Join(sleep(ctx, 200*time.Millisecond), cluster.CheckRunning()); err != nil {
 		return err
+	}
+	if c.Tiering {
+		if err := (&tieringSetCommand{clientFlags: client, Location: "file://" + filepath.Join(c.DataDir, "objects"), After: "0s"}).Run(ctx); err != nil {
+			return err
+		}
 	}
 	fmt.Printf("Ready after %.1f s. Press Ctrl-C to stop.\n", time.Since(startTime).Seconds())
 

@@ -70,6 +70,10 @@ func (*queryCommand) Help() string {
 	)
 }
 
+func (*tieringCommand) Help() string {
+	return formatExamples("sensorlog tiering set s3://sensorlog/history --after 2d", "sensorlog tiering run", "sensorlog tiering")
+}
+
 func (*retentionCommand) Help() string {
 	return formatExamples("sensorlog retention", "sensorlog retention set --readings 90d --rollups 10y")
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/sys/objectstore"
 	"github.com/juniper-grid/sensorlog/internal/sys/runqueue"
 )
 
@@ -51,6 +52,9 @@ type serverCommand struct {
 	AdvertisePeerAddress string `group:"Network" placeholder:"ADDRESS" help:"Address that other nodes dial (default: --peer-address)."`
 
 	serverTLSFlags
+
+	TieringS3Endpoint string `name:"tiering-s3-endpoint" group:"Tiering" env:"SENSORLOG_TIERING_S3_ENDPOINT,SENSORLOG_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3-compatible server of sensorlog tiering (default: Amazon S3). The credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, an AWS profile or a role."`
+	TieringS3Region   string `name:"tiering-s3-region" group:"Tiering" env:"SENSORLOG_TIERING_S3_REGION,SENSORLOG_S3_REGION,AWS_REGION,AWS_DEFAULT_REGION" placeholder:"NAME" help:"Region of its bucket (default: as the server reports)."`
 
 	Shards      int           `group:"Placement" help:"Number of shards, fixed when the cluster is created (default: 120)."`
 	ShardKey    string        `group:"Placement" help:"Tag that selects a source's shard, fixed when the cluster is created (default: turbine)."`
@@ -143,6 +147,7 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 		Name: c.Name, Zone: c.Zone, Host: cmp.Or(c.Host, hostName), DataDirectory: c.DataDir, WitnessDirectory: c.WitnessDir,
 		PeerAddress: c.PeerAddress, AdvertisedPeerAddress: c.AdvertisePeerAddress, Seeds: c.Seeds,
 		HTTPAddress: c.HTTPAddress, AdvertisedHTTPAddress: c.AdvertiseHTTPAddress, PeerTLS: peerTLS, HTTPTLS: httpTLS,
+		ObjectStore: objectstore.Config{Endpoint: c.TieringS3Endpoint, Region: c.TieringS3Region},
 		LocalityKey: c.LocalityKey, GroupSize: c.GroupSize, DirectoryLimit: c.DirectoryLimit,
 		ShardCount: c.Shards, ShardKey: c.ShardKey, HealDelay: c.HealDelay, Restore: c.restore,
 		CatchUp: catchUp, EntryRetentionBytes: int64(c.EntryRetention), SeriesLimitPerShard: c.SeriesLimit, Memory: budget,

@@ -24,6 +24,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
+	"github.com/juniper-grid/sensorlog/internal/cluster/tiering"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -33,6 +34,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/wal"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/objectstore"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -48,6 +50,8 @@ type Config struct {
 	PeerTLS, HTTPTLS *tls.Config
 	// Restore is nil unless the cluster is created from a backup.
 	Restore *Restore
+	// ObjectStore locates the S3 server of tiering.
+	ObjectStore objectstore.Config
 	// ShardCount and ShardKey are zero for the cluster's values, or the defaults in a new cluster.
 	ShardCount int
 	ShardKey   string
@@ -77,6 +81,7 @@ type Node struct {
 	Writer    *ingest.Writer
 	Queries   *query.Service
 	Retention *retention.Service
+	Tiering   *tiering.Service
 	Backups   *backup.Source
 
 	config    Config
@@ -175,7 +180,9 @@ func (n *Node) Start(ctx context.Context) error {
 	if clusterMap.RestoredBackup != "" {
 		restoredClusterID = clusterMap.ClusterID
 	}
+	objects := objectstore.NewClient(config.ObjectStore, config.Memory, n.Registry)
 	n.Engine, err = engine.Start(engine.Config{
+		ClusterID: clusterMap.ClusterID, Objects: objects,
 		ReadPlacement: n.Agent.Syncer.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
 		Node: id, Disk: n.disk, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.Member.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm,
@@ -214,6 +221,11 @@ func (n *Node) Start(ctx context.Context) error {
 		Format: n.Agent.Format(), ReadUptime: wal.ReadUptime, FS: n.disk.FS(), ClockPath: filepath.Join(config.DataDirectory, "retention-clock"),
 	})
 	n.Agent.AttachRetention(n.Retention.GetProblem)
+	n.Tiering = tiering.NewService(tiering.Config{
+		Cluster: n.Agent.Records(), Engine: n.Engine, Objects: objects, Endpoint: n.Agent.Local.Endpoint, Format: n.Agent.Format(),
+		Registerer: n.Registry, Logger: config.Logger,
+	})
+	n.Agent.AttachTiering(n.Tiering.GetFailure)
 	n.Backups = backup.NewSource(n.Engine, n.transport, config.Memory)
 	n.isStarted.Store(true)
 	return nil
@@ -224,6 +236,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go n.Retention.Run(ctx)
+	go n.Tiering.Run(ctx)
 	go n.Tokens.Run(ctx)
 	go n.directoryServer.Run(ctx)
 	return n.Agent.Run(ctx)

@@ -8,7 +8,7 @@ var tieringMutants = []mutant{
 	{"upload of an earlier term is listed", "simulation.TestUploadOfAnEarlierTermIsNotListed", false, []substitution{
 		{"replication/replica/tiering.go", " || g.core.Term() != term", ""},
 	}},
-	{"later stub does not win", "simulation.TestTieringUnderFaults", false, []substitution{
+	{"later stub does not win", "simulation.TestReplacedObjectStaysForTheGracePeriod", false, []substitution{
 		{"storage/store/manifest/listings.go", " && other.Listing.Index >= listing.Index", ""},
 	}},
 	{"local segment replaces a stub", "simulation.TestTieringUnderFaults", false, []substitution{
@@ -59,7 +59,7 @@ var tieringMutants = []mutant{
 	{"list of another history expires", "simulation.TestAnotherHistoryKeepsItsObjects", false, []substitution{
 		{"storage/store/tiering/collect.go", "return !isKnown", "return !isKnown && false"},
 	}},
-	{"leader collects beside a pending listing", "simulation.TestTieringUnderFaults", false, []substitution{
+	{"leader collects beside a pending listing", "simulation.TestUploadStaysWhileItsListingIsPending", false, []substitution{
 		{"storage/store/tiering/worker.go", "request.Term != 0 && !request.HasPendingListing && ", "request.Term != 0 && "},
 	}},
 }

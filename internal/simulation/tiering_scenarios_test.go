@@ -372,3 +372,20 @@ func TestFollowerWithoutFinalRollupsKeepsItsStub(t *testing.T) {
 		s.requireQuery(aggregateQuery, s.c)
 	})
 }
+
+// The followers answer calls, but sync nothing for longer than the grace period.
+func TestUploadStaysWhileItsListingIsPending(t *testing.T) {
+	runTieredScenario(t, 3, func(s *scenario, _ *segment.Listing) {
+		s.objects.grace, s.settings.clockRate = time.Millisecond, 200
+		s.commit(s.newReading(10 * slotsPerDay))
+		hasUploaded := false
+		s.objects.beforeRequest = func(_ *node, operation objectstoretest.Operation, url string) error {
+			if operation == objectstoretest.OperationRead && strings.HasSuffix(url, segment.StubBodySuffix) && !hasUploaded {
+				hasUploaded = true
+				s.b.stalledUntil, s.c.stalledUntil = s.now+3*time.Second, s.now+3*time.Second
+			}
+			return nil
+		}
+		s.tierEverything(s.model) // The model checks that each listed object exists.
+	})
+}

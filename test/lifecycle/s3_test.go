@@ -8,18 +8,10 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"net"
-	"os"
-	"os/exec"
 	"path"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
-
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/juniper-grid/sensorlog/internal/sys/s3"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -28,42 +20,10 @@ import (
 
 const bucketURL = "s3://backups/wind"
 
-// startS3Server runs SeaweedFS on the loopback address of cluster, creates the bucket, and sets the variables of the commands.
+// startS3Server starts a server with the bucket, and sets the variables of the commands.
 func startS3Server(t *testing.T, cluster *harness.Cluster) s3.Config {
-	if _, err := exec.LookPath("weed"); err != nil {
-		t.Skip("needs the weed command of SeaweedFS")
-	}
-	config := s3.Config{URL: bucketURL, AccessKeyID: "test-key", SecretAccessKey: "test-secret"}
-	directory := t.TempDir()
-	identities := fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"], "credentials": [{"accessKey": %q, "secretKey": %q}]}]}`,
-		config.AccessKeyID, config.SecretAccessKey)
-	if err := os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	address := cluster.AllocateAddress()
-	host, port, _ := net.SplitHostPort(address) // The address is valid.
-	arguments := []string{
-		"server", "-dir=.", "-ip=" + host, "-ip.bind=" + host, "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=20",
-		"-s3", "-s3.config=s3.json", "-s3.port=" + port, "-s3.port.iceberg=0",
-	}
-	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
-		_, port, _ := net.SplitHostPort(cluster.AllocateAddress())
-		arguments = append(arguments, "-"+flag+"="+port)
-	}
-	command := exec.CommandContext(t.Context(), "weed", arguments...)
-	command.Dir = directory
-	command.Stderr = t.Output()
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
-	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, "")})
-	if err != nil {
-		t.Fatal(err)
-	}
-	cluster.WaitUntil("the bucket is created", func() error { return client.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) })
-	config.Endpoint = "http://" + address
+	endpoint := harness.StartS3Server(t, cluster, "backups").EndpointURL().String()
+	config := s3.Config{URL: bucketURL, Endpoint: endpoint, AccessKeyID: harness.S3AccessKeyID, SecretAccessKey: harness.S3SecretAccessKey}
 	t.Setenv("SENSORLOG_S3_ENDPOINT", config.Endpoint)
 	t.Setenv("AWS_ACCESS_KEY_ID", config.AccessKeyID)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", config.SecretAccessKey)

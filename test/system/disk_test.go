@@ -21,9 +21,11 @@ import (
 )
 
 // mountSmallDisk puts the data directory of a stopped node on a tmpfs of its own.
-func mountSmallDisk(t *testing.T, node *harness.Node) {
+func mountSmallDisk(t *testing.T, node *harness.Node) { mountDisk(t, node, 256<<20) }
+
+func mountDisk(t *testing.T, node *harness.Node, sizeBytes int) {
 	requireNoError(t, os.Mkdir(node.DataDirectory, 0o755))
-	if err := syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", 0, "size=256m"); err != nil {
+	if err := syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", 0, fmt.Sprint("size=", sizeBytes)); err != nil {
 		t.Skipf("cannot mount a tmpfs: %v", err)
 	}
 	t.Cleanup(func() {

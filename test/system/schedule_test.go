@@ -29,6 +29,7 @@ type schedule struct {
 	disksBeforeDrain map[*harness.Node]harness.DiskCopy
 	// retentionCommand repeats the current retention settings.
 	retentionCommand []string
+	objects          *harness.ObjectStore // Nil without tiering.
 }
 
 type fault struct {
@@ -264,6 +265,9 @@ func (s *schedule) runEpisode(first fault) {
 			s.cluster.ResetConnections()
 		}
 		s.cluster.Heal()
+		if s.objects != nil {
+			s.objects.SetFaults(harness.ObjectFaults{})
+		}
 		for _, node := range pausedNodes {
 			node.Resume()
 		}
@@ -278,7 +282,8 @@ func (s *schedule) runEpisode(first fault) {
 
 // runSchedule injects every kind of fault once, in an order that the seed determines,
 // shortens the retention periods three times, and takes two backups during the faults. An odd seed also adds, drains and
-// activates a node. The seed also selects TLS, --batch-delay and the size of the load's batches.
+// activates a node. The seed also selects TLS, --batch-delay and the size of the load's batches. Half of the seeds
+// also move all readings to an object store every few seconds, and inject its faults.
 // With hasChurn, the dashboards are those of dashboard.Options.Churn, which set the retention periods themselves.
 func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 	runInParallel(t)
@@ -288,12 +293,22 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 	if hasChurn {
 		options.Flags = append(options.Flags, "--group-size", "2")
 	}
+	var objects *harness.ObjectStore
+	if seed/4%2 == 1 {
+		objects = harness.NewObjectStore(t)
+		options.Environment = objects.Environment()
+	}
 	t.Logf("options: %+v", options)
 	cluster := harness.Start(t, options)
 	if !hasChurn {
 		writeExpiringReadings(cluster)
 	}
+	stopTiering := func() {}
+	if objects != nil {
+		stopTiering = startTiering(t, cluster, objects)
+	}
 	s := &schedule{
+		objects:          objects,
 		workload:         startWorkload(t, cluster, load.Options{Seed: seed, TicksPerBatch: []int{40, 8, 200}[seed/7%3]}),
 		random:           rand.New(rand.NewPCG(seed, 2)),
 		diskCopies:       map[*harness.Node]harness.DiskCopy{},
@@ -314,6 +329,13 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 			backups.startBackup()
 		}
 		s.runEpisode(faults[index])
+		if objectFaults := listObjectFaults(objects); objects != nil && episode%6 == 5 {
+			s.runEpisode(objectFaults[episode/6%len(objectFaults)])
+		}
+	}
+	stopTiering()
+	if objects != nil {
+		requireTieredData(t, cluster)
 	}
 	backups.verifyRestores()
 	finishDashboards(t, cluster, s.dashboards)
@@ -332,10 +354,10 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 
 // TestRandomFaults runs fixed seeds with three and five nodes. SENSORLOG_TEST_ROUNDS=N runs N new seeds
 // instead, or N consecutive ones from SENSORLOG_TEST_SEED. One seed in three uses five nodes.
-func TestRandomFaults(t *testing.T) { runSeeds(t, []int{1, 3}, false) }
+func TestRandomFaults(t *testing.T) { runSeeds(t, []int{1, 3, 7}, false) }
 
 // TestRandomFaultsWithChurn is TestRandomFaults while farms grow, series are deleted, readings expire and the directory is rebuilt.
-func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, []int{2}, true) }
+func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, []int{2, 4}, true) }
 
 func runSeeds(t *testing.T, seeds []int, hasChurn bool) {
 	roundCount := readIntegerSetting(t, "SENSORLOG_TEST_ROUNDS", 0)

@@ -84,6 +84,7 @@ func (s *Server) buildRoutes() *routeTable {
 	registerDirectoryRoutes(routes, s.node.Router)
 	registerTokenRoutes(routes, s.node.Tokens)
 	registerRetentionRoutes(routes, s.node.Retention)
+	registerTieringRoutes(routes, s.node.Tiering)
 	registerBackupRoutes(routes, s.node)
 	registerWriteRoutes(routes, s.node.Writer)
 	registerReadRoutes(routes, s.node.Queries, s.node.Retention.ReadingsFloor)

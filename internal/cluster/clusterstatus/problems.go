@@ -121,6 +121,7 @@ func (s Status) FindProblems() []Problem {
 	for _, node := range s.Nodes {
 		problems.addNodeProblems(node, s.IsHealingSuspended)
 		problems.addDiskProblems(node)
+		problems.addTieringProblem(node)
 	}
 	problems.addBlockingDisks(s)
 	problems.addControllerFailure(s)

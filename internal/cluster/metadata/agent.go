@@ -64,6 +64,7 @@ type Agent struct {
 	controllers *controller.Runner
 	// These supply the parts of the node's report that come from outside the control plane.
 	isDirectoryFull     atomic.Pointer[func(topology.Term) bool]
+	getTieringFailure   atomic.Pointer[func() (string, bool)]
 	getRetentionProblem atomic.Pointer[func() observation.RetentionProblem]
 }
 

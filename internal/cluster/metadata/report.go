@@ -26,6 +26,11 @@ func (a *Agent) AttachRetention(getProblem func() observation.RetentionProblem) 
 	a.getRetentionProblem.Store(&getProblem)
 }
 
+// AttachTiering supplies the node's reports. getFailure does no I/O.
+func (a *Agent) AttachTiering(getFailure func() (message string, hasLostObjects bool)) {
+	a.getTieringFailure.Store(&getFailure)
+}
+
 func (a *Agent) reportRetention(report *observation.NodeReport) {
 	if getProblem := a.getRetentionProblem.Load(); getProblem != nil {
 		report.RetentionProblem = (*getProblem)()
@@ -44,6 +49,9 @@ func (a *Agent) handleReport(context.Context, struct{}) (*observation.NodeReport
 	report.SupportedFormat = topology.NewestFormat
 	report.RouteEpochs = engine.FindRouteEpochs()
 	report.RouteEpochs.Raise(topology.MetadataShard, a.Recovery.ReservedEpoch())
+	if getFailure := a.getTieringFailure.Load(); getFailure != nil {
+		report.TieringFailure, report.HasLostObjects = (*getFailure)()
+	}
 	report.IsStale = a.Cache.CheckStale() != nil
 	report.StaleNodes = a.Cache.ListStaleNodes()
 	describeDisk(report, engine.DiskStatus(), err, a.Cache.IsSaveStalled())

@@ -24,6 +24,9 @@ type NodeReport struct {
 	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge.
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
+	// TieringFailure says why the node cannot store or read an object. HasLostObjects means that one is missing or damaged.
+	TieringFailure string `json:"tiering_failure,omitempty"`
+	HasLostObjects bool   `json:"has_lost_objects,omitempty"`
 	// ControllerFailure says why the leader of the metadata group does not reconcile the cluster,
 	// and StalledMoves why the move of a shard makes no progress.
 	ControllerFailure string                      `json:"controller_failure,omitempty"`

@@ -249,8 +249,8 @@ func (f *File) readFooter() (_ Info, version uint32, err error) {
 
 // readBuffer holds the payload of the pages of one file that were read last, so that nearby reads need no I/O.
 type readBuffer struct {
-	access          *ObjectAccess // Nil if the buffer reads no object.
-	isPhysical      bool          // Extents refer to the payload of a stub itself, not to that of its object.
+	decoder         *Decoder // Nil if the buffer reads no object.
+	isPhysical      bool     // Extents refer to the payload of a stub itself, not to that of its object.
 	useCache        bool
 	readaheadBytes  int64 // The least size of a read from the file.
 	adaptsReadahead bool

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,15 +14,17 @@ import (
 
 // Objects are fetched and cached in aligned chunks. One request fetches consecutive chunks.
 const (
-	chunkPages        = 64
+	chunkPages        = 16
 	chunkPayloadBytes = chunkPages * pagePayloadBytes
-	maxRequestChunks  = 16
+	maxRequestChunks  = 64
 	// maxPrefetchBytes bounds a node's background requests: 1 GiB/s at a latency of 60 ms.
 	maxPrefetchBytes = 64 << 20
 	// prefetchDivisor is the ratio of the memory for caches to those requests, so that their results are not evicted before their use.
 	prefetchDivisor = 4
 	// scanPrefetchBytes is how far ahead of a sequential reader an object is fetched.
 	scanPrefetchBytes = 8 << 20
+	// maxHeldBytes bounds the requests of one goroutine whose results it keeps.
+	maxHeldBytes = 24 << 20
 )
 
 var errNoObjectStore = errors.New("this process has no object store")
@@ -54,7 +57,54 @@ type chunkRequest struct {
 	isCanceled bool // The context of the reader that made the request has ended.
 }
 
+func (r *chunkRequest) hasSucceeded() bool {
+	select {
+	case <-r.done:
+		return r.err == nil
+	default:
+		return false
+	}
+}
+
 func (r *chunkRequest) sizeBytes() int64 { return (r.end - r.first) * chunkPayloadBytes }
+
+// heldRequests are the latest requests of one goroutine. Their chunks stay usable however soon the cache evicts them.
+type heldRequests struct {
+	byChunk   map[chunkKey]*chunkRequest
+	oldest    []*chunkRequest // Oldest first.
+	sizeBytes int64
+}
+
+func (h *heldRequests) add(request *chunkRequest, limitBytes int64) {
+	for ; len(h.oldest) > 0 && h.sizeBytes+request.sizeBytes() > limitBytes; h.oldest = slices.Delete(h.oldest, 0, 1) {
+		h.forget(h.oldest[0])
+		h.sizeBytes -= h.oldest[0].sizeBytes()
+	}
+	if h.byChunk == nil {
+		h.byChunk = map[chunkKey]*chunkRequest{}
+	}
+	for chunk := request.first; chunk < request.end; chunk++ {
+		h.byChunk[chunkKey{request.file.id, chunk}] = request
+	}
+	h.oldest, h.sizeBytes = append(h.oldest, request), h.sizeBytes+request.sizeBytes()
+}
+
+func (h *heldRequests) forget(request *chunkRequest) {
+	for chunk := request.first; chunk < request.end; chunk++ {
+		if key := (chunkKey{request.file.id, chunk}); h.byChunk[key] == request {
+			delete(h.byChunk, key)
+		}
+	}
+}
+
+// HeldBytes returns the memory of the chunks of objects that the Decoder keeps.
+func (d *Decoder) HeldBytes() int { return int(d.held.sizeBytes) }
+
+// ReleaseObjects drops those chunks, and the ObjectAccess.
+func (d *Decoder) ReleaseObjects() { d.Objects, d.held = ObjectAccess{}, heldRequests{} }
+
+// computeHeldBytes returns the limit of heldRequests, which exceeds what one goroutine prefetches.
+func (o *objectCache) computeHeldBytes() int64 { return min(maxHeldBytes, o.prefetchLimitBytes*3/4) }
 
 // UseObjectStore must precede the first read of an object. With prefetches, readers start requests on goroutines of their own.
 func (c *Cache) UseObjectStore(store objectstore.Store, prefetches bool) {
@@ -71,19 +121,23 @@ func (o *objectCache) readAt(ctx context.Context, url string, dst []byte, offset
 	return o.store.ReadAt(ctx, url, dst, offset)
 }
 
-// isPresent reports whether a chunk is cached or requested. It requires mutex.
-func (o *objectCache) isPresent(key chunkKey) bool {
+// isPresent reports whether a chunk is held, requested or cached. It requires mutex.
+func (o *objectCache) isPresent(decoder *Decoder, key chunkKey) bool {
+	if decoder.held.byChunk[key] != nil || o.requests[key] != nil {
+		return true
+	}
 	_, isCached := o.chunks.Get(key)
-	return isCached || o.requests[key] != nil
+	return isCached
 }
 
 // addRequest registers a request for the chunk first, and for those before end that follow it without being present. It requires mutex.
-func (o *objectCache) addRequest(file *File, first, end int64) *chunkRequest {
+func (o *objectCache) addRequest(decoder *Decoder, file *File, first, end int64) *chunkRequest {
 	request := &chunkRequest{file: file, first: first, end: first, done: make(chan struct{})}
-	for request.end == first || request.end < min(end, first+maxRequestChunks) && !o.isPresent(chunkKey{file.id, request.end}) {
+	for request.end == first || request.end < min(end, first+maxRequestChunks) && !o.isPresent(decoder, chunkKey{file.id, request.end}) {
 		o.requests[chunkKey{file.id, request.end}] = request
 		request.end++
 	}
+	decoder.held.add(request, o.computeHeldBytes())
 	return request
 }
 
@@ -107,23 +161,25 @@ func (o *objectCache) runRequest(ctx context.Context, request *chunkRequest) {
 }
 
 // fetchChunks returns the payloads of the chunk first, and perhaps of some that follow it. A new request stops before end.
-func (o *objectCache) fetchChunks(access *ObjectAccess, file *File, first, end int64) ([][]byte, error) {
-	for ctx := access.Context; ; {
+func (o *objectCache) fetchChunks(decoder *Decoder, file *File, first, end int64) ([][]byte, error) {
+	for ctx := decoder.Objects.Context; ; {
 		o.mutex.Lock()
 		payload, isCached := o.chunks.Get(chunkKey{file.id, first})
-		request := o.requests[chunkKey{file.id, first}]
+		request := cmp.Or(decoder.held.byChunk[chunkKey{file.id, first}], o.requests[chunkKey{file.id, first}])
 		isOwner := !isCached && request == nil && ctx != nil
 		if isOwner {
-			request = o.addRequest(file, first, end)
+			request = o.addRequest(decoder, file, first, end)
 		}
 		o.mutex.Unlock()
 		switch {
 		case isCached:
 			return [][]byte{payload}, nil
+		case request != nil && request.hasSucceeded():
+			return request.payloads[first-request.first:], nil
 		case ctx == nil:
 			return nil, ErrNoObjectAccess
 		}
-		err := access.block(func() {
+		err := decoder.Objects.block(func() {
 			if isOwner {
 				o.runRequest(ctx, request)
 			}
@@ -139,7 +195,9 @@ func (o *objectCache) fetchChunks(access *ObjectAccess, file *File, first, end i
 			return nil, wrapObjectError(file.Listing.ObjectURL(), context.Cause(ctx))
 		case request.err == nil:
 			return request.payloads[first-request.first:], nil
-		case !request.isCanceled:
+		}
+		decoder.held.forget(request)
+		if !request.isCanceled {
 			return nil, request.err
 		}
 	}
@@ -154,7 +212,8 @@ func (a *ObjectAccess) block(wait func()) error {
 }
 
 // startRequests starts the requests for the missing chunks of extent. It reports false once the node's limit is reached.
-func (o *objectCache) startRequests(ctx context.Context, file *File, extent Extent) bool {
+func (o *objectCache) startRequests(decoder *Decoder, file *File, extent Extent) bool {
+	ctx := decoder.Objects.Context
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	end := (extent.end() + chunkPayloadBytes - 1) / chunkPayloadBytes
@@ -163,11 +222,11 @@ func (o *objectCache) startRequests(ctx context.Context, file *File, extent Exte
 		if spareChunkCount <= 0 {
 			return false
 		}
-		if o.isPresent(chunkKey{file.id, chunk}) {
+		if o.isPresent(decoder, chunkKey{file.id, chunk}) {
 			continue
 		}
-		request := o.addRequest(file, chunk, min(end, chunk+spareChunkCount))
-		o.prefetchBytes += request.sizeBytes()
+		request := o.addRequest(decoder, file, chunk, min(end, chunk+spareChunkCount))
+		o.prefetchBytes, chunk = o.prefetchBytes+request.sizeBytes(), request.end-1
 		go func() {
 			o.runRequest(ctx, request)
 			o.mutex.Lock()
@@ -180,19 +239,19 @@ func (o *objectCache) startRequests(ctx context.Context, file *File, extent Exte
 
 // loadFromObject loads an extent of the payload of a stub's object.
 func (b *readBuffer) loadFromObject(file *File, extent Extent) error {
-	if b.access == nil {
+	if b.decoder == nil {
 		return ErrNoObjectAccess
 	}
 	objects := &file.cache.objects
-	if b.readaheadBytes > 0 && b.access.Context != nil {
+	if b.readaheadBytes > 0 && b.decoder.Objects.Context != nil {
 		// The end advances by whole requests.
 		const stepBytes = maxRequestChunks * chunkPayloadBytes
 		end := min((extent.end()+min(scanPrefetchBytes, objects.prefetchLimitBytes/2))/stepBytes*stepBytes, file.Listing.tailOffset)
-		objects.startRequests(b.access.Context, file, Extent{Offset: extent.Offset, Length: end - extent.Offset})
+		objects.startRequests(b.decoder, file, Extent{Offset: extent.Offset, Length: end - extent.Offset})
 	}
 	b.offset, b.payload = extent.Offset, b.payload[:0]
 	for offset := extent.Offset; offset < extent.end(); {
-		payloads, err := objects.fetchChunks(b.access, file, offset/chunkPayloadBytes, (extent.end()+chunkPayloadBytes-1)/chunkPayloadBytes)
+		payloads, err := objects.fetchChunks(b.decoder, file, offset/chunkPayloadBytes, (extent.end()+chunkPayloadBytes-1)/chunkPayloadBytes)
 		if err != nil {
 			return err
 		}
@@ -219,7 +278,7 @@ func (r *Reader) PrefetchBlocks(blocks []BlockEntry, budgetBytes int64) (remaini
 	if _, isCopied, err := r.file.findStubCopy(extent); isCopied || err != nil { // The read itself reports the error.
 		return budgetBytes
 	}
-	if !objects.startRequests(ctx, r.file, extent) {
+	if !objects.startRequests(r.decoder, r.file, extent) {
 		return 0
 	}
 	return budgetBytes - max(extent.Length, chunkPayloadBytes)

@@ -25,6 +25,7 @@ const (
 type Decoder struct {
 	// Objects applies to all Readers that use the Decoder.
 	Objects ObjectAccess
+	held    heldRequests
 
 	presence   decodedPresence
 	listed     []uint16 // Of presence.
@@ -76,9 +77,7 @@ func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
 	}
 	r.data = (readBuffer{payload: r.data.payload[:0]})
 	r.lastReadings.payload = r.lastReadings.payload[:0]
-	if decoder != nil {
-		r.data.access, r.shared.access = &decoder.Objects, &decoder.Objects
-	}
+	r.data.decoder, r.shared.decoder = decoder, decoder
 	if !random {
 		r.data.readaheadBytes = scanReadaheadBytes
 	}

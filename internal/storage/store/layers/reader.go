@@ -64,7 +64,7 @@ func (r *Reader) HasReadLayers() bool { return r.hasReadLayers }
 // Detach drops all references to the layers, and keeps the buffers.
 func (r *Reader) Detach() {
 	r.state = State{}
-	r.decoder.Objects = segment.ObjectAccess{}
+	r.decoder.ReleaseObjects()
 	if !r.hasReadLayers {
 		return
 	}
@@ -275,7 +275,7 @@ const cursorBytes = 4 << 10
 
 // EstimateBytes returns the memory of the reader's buffers. They grow with the rows of the sources that it has read.
 func (r *Reader) EstimateBytes() int {
-	total := r.transposer.SumCapacity() + r.headers.SumCapacity()
+	total := r.transposer.SumCapacity() + r.headers.SumCapacity() + r.decoder.HeldBytes()
 	for _, current := range r.fragments[:cap(r.fragments)] {
 		if current != nil {
 			total += 16*cap(current.pending.entries) + current.blockBytes

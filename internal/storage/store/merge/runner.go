@@ -213,6 +213,7 @@ func (j *job) write(ctx context.Context, file vfs.File, header segment.Header, t
 	if err := dedup.Merge(writer, batchInputs, j.floors.Readings); err != nil {
 		return segment.Result{}, err
 	}
+	workspace.decoder.ReleaseObjects()
 	for _, stream := range workspace.streams {
 		stream.job = nil
 		stream.tombstones = nil

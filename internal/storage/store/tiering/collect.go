@@ -67,7 +67,7 @@ func (w *Worker) ListStubs(current *manifest.Version) Stubs {
 }
 
 func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, settings Settings) job {
-	if w.Now().Before(w.collectTime) && w.collectTerm == request.Term || w.isDelayed(collectJobName) {
+	if w.Now().Before(w.collectTime) && w.collectTerm == request.Term && w.collectSettings == settings || w.isDelayed(collectJobName) {
 		return nil
 	}
 	return func(ctx context.Context) (*segment.Listing, error) {
@@ -78,6 +78,7 @@ func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, se
 			return nil, fmt.Errorf("delete unused objects: %w", err)
 		}
 		if c.removalCount < maxRemovalCount {
+			w.collectSettings = settings
 			w.collectTime, w.collectTerm = now.Add(min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))), request.Term
 		}
 		return nil, nil
@@ -88,7 +89,8 @@ func (c *collection) collectDirectories(ctx context.Context, settings Settings) 
 	if c.published == nil {
 		c.published = map[string]publication{}
 	}
-	listedNames := map[string][]string{locateShard(settings.Location, c.Node.ClusterID, c.request.Shard): nil} // By directory.
+	present := locateShard(settings.Location, c.Node.ClusterID, c.request.Shard)
+	listedNames := map[string][]string{present: nil} // By directory.
 	for _, listing := range manifest.MergeListings(c.current.Segments) {
 		if manifest.IsOfCluster(listing, c.Node.ClusterID) {
 			c.ordinals[listing.URL], c.history = len(c.history), append(c.history, listing)
@@ -101,13 +103,21 @@ func (c *collection) collectDirectories(ctx context.Context, settings Settings) 
 		}
 	}
 	for _, directory := range slices.Sorted(maps.Keys(listedNames)) {
-		err = errors.Join(err, c.collectDirectory(ctx, directory, listedNames[directory]))
+		// The operator may have removed an earlier location that holds no listed object.
+		if failure := c.collectDirectory(ctx, directory, listedNames[directory]); directory == present || len(listedNames[directory]) > 0 {
+			err = errors.Join(err, failure)
+		}
 	}
 	return err
 }
 
 // collectDirectory publishes before it reads, so of two histories that collect at once, one sees the other's list.
 func (c *collection) collectDirectory(ctx context.Context, directory string, listedNames []string) error {
+	clusterDirectory, _ := splitURL(directory)
+	location, _ := splitURL(clusterDirectory)
+	if err := c.checkMarker(ctx, location); err != nil {
+		return err
+	}
 	if err := c.publishList(ctx, directory, listedNames); err != nil {
 		return err
 	}
@@ -141,7 +151,7 @@ func removeSuffixes(fileName string) string {
 	return stem
 }
 
-// publishList publishes no empty list, so that a directory that was given up ends empty, and is not created again.
+// publishList publishes no empty list, so that a directory that was given up ends empty.
 func (c *collection) publishList(ctx context.Context, directory string, listedNames []string) (err error) {
 	encoded, previous := encodeList(listedNames), c.published[directory]
 	if previous.hash == xxh3.Hash128(encoded).Bytes() && previous.seconds > c.renewalSeconds {
@@ -149,14 +159,9 @@ func (c *collection) publishList(ctx context.Context, directory string, listedNa
 	}
 	var next publication
 	if len(listedNames) > 0 {
-		location, _ := splitURL(directory)
-		location, _ = splitURL(location)
-		if err = c.checkMarker(ctx, location); err == nil {
-			next, err = c.putList(ctx, directory, c.newObjectName(c.request), encoded)
+		if next, err = c.putList(ctx, directory, c.newObjectName(c.request), encoded); err != nil {
+			return err
 		}
-	}
-	if err != nil {
-		return err
 	}
 	c.published[directory] = next
 	if previous.fileName == "" {

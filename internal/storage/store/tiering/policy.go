@@ -77,6 +77,7 @@ func (w *Worker) planExchange(current *manifest.Version) []*manifest.Segment {
 	if inputs := policy.PlanCleanup(current); inputs != nil {
 		return inputs
 	}
+	policy.MaxSegmentBytes = min(policy.MaxSegmentBytes, w.Versions.Disk.Measure()[diskspace.Optional]/2) // The output is a local file first.
 	return policy.PlanMerge(current)
 }
 

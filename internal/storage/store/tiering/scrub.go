@@ -53,7 +53,10 @@ func (w *Worker) findMissingObjects(ctx context.Context, current *manifest.Versi
 		directory, name := splitURL(stored.Listing.ObjectURL())
 		names, isListed := namesByDirectory[directory]
 		if !isListed {
-			var err error
+			err := stored.ProbeObject(ctx) // Unlike a listing, a read fails at once while the store is down.
+			if err != nil && !errors.Is(err, segment.ErrObjectLost) {
+				return err
+			}
 			if names, err = w.Node.Store.List(ctx, directory); err != nil {
 				return err
 			}

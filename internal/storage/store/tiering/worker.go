@@ -89,10 +89,11 @@ type Worker struct {
 	failures map[string]failure
 
 	// Only Step uses these fields.
-	scrubSeconds int64     // The Unix time of the next scrub.
-	collectTime  time.Time // The time of the next collection, unless the term is no longer collectTerm.
-	collectTerm  topology.Term
-	published    map[string]publication // By directory.
+	scrubSeconds    int64     // The Unix time of the next scrub.
+	collectTime     time.Time // The time of the next collection, unless the term or the settings have changed.
+	collectSettings Settings
+	collectTerm     topology.Term
+	published       map[string]publication // By directory.
 }
 
 // failure is the last error of a job, which is known by the URL of its input or else by its name.

@@ -1,0 +1,53 @@
+# Tiering
+
+A year of the fleet takes over 100 TB per copy, so disks set the machine count, and a lost replica takes an hour per TB. [docs/tiering.md](../docs/tiering.md) describes the result.
+The design started from six rules and a model's list of counterexamples to their first draft. Each counterexample is now a script in `internal/simulation/tiering_scenarios_test.go`.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where is the list? | Each segment's info holds the listings of its log range, and the list is folded from them | A section of its own needs the same handling of damage as tombstones. Stubs alone are no list: a new leader may not have fetched one |
+| When does a listing take effect? | Once it is in a segment. Every replica seals at it | At its apply, a stub could be ahead of the durable log, which blocks rollups and backups |
+| What is a stub? | Copies of extents of the object, with the object's own info | A second format with its own directory: every reader of definitions, tombstones and batch IDs would have changed. Whole pages would cost 2 KiB per source |
+| Who supplies it? | The object store. Peers send it only in a catch-up or repair | Only peers: the leader may die after the commit. The fetch also proves that the replica can read the object before it drops its copy |
+| Does the list cover a prefix? | No, holes are allowed | The survivor of a forced recovery can hold a stub after local segments |
+| Where is the location? | In each listing | In the cluster map only: a forced recovery of the map, or a new URL, would orphan objects |
+| When does a partial object leave? | At a quarter of the disk's spare space per replica, or after a day | Only full segments: 120 shards on a small disk never fill one |
+
+Two of the starting rules were replaced:
+
+- **Final rollups stay local.** The rule had them uploaded before an exchange removes their readings. Instead, a replica installs the new stub only once it has them, from its own work or a peer,
+  and the old object stays until every member has done so. Tiering them is still open, and matters for decades of rollups.
+- **The survivor of a forced recovery adopts no published replacement.** A replacement may cover entries beyond the survivor's log, and cannot be cut. So no object is deleted while a member lacks its replacement.
+  That leaves a survivor on a disk copy older than the grace period. The published lists, not a read of the cluster map, keep another history from deleting: a copy of the cluster on old disks has the same epoch, and a map of its own.
+
+## What the simulation found
+
+| Fault | Fix |
+|---|---|
+| A leader that had sealed outside the log never logged the seal after its listing, so followers kept their copies (seed 2239) | Applying a listing seals |
+| The update before a stub's install met a damaged rollup file, and took the turn of the job that drops it (seed 1938) | It waits for that job |
+| A member without the stub of a replaced object fetched it just before its deletion (seed 94) | A member must also have the replacing listing |
+
+Found by reasoning: a follower that merges its last readings with the empty segments after them holds a segment that no object ever covers. With tiering on, trailing empty segments merge only with each other.
+
+## Measurements
+
+One node, one shard of 16 turbines at full rate for a day: 197 million readings, 137 MiB in 8 objects (`--scale-down 16`). SeaweedFS behind a proxy that adds 30 ms, a restart before each query, three runs each, on a busy machine.
+Chunks were 128 KiB then.
+
+| Query | Local | Tiered | Requests | Fetched |
+|---|---|---|---|---|
+| One sensor's raw day, as CSV | 50 to 52 ms | 110 to 124 ms | 9 | 6.3 MB |
+| One turbine's raw day, 649 MB of CSV | 590 to 706 ms | 553 to 712 ms | 13 to 15 | 6.3 MB |
+| One sensor of all turbines by minute | 62 to 65 ms | 708 to 777 ms | 145 to 147 | 141 MB |
+| Counts by hour; means by day (one run) | | 16 ms; 7 ms | 0 | |
+| Means of all series by hour | 31 to 35 ms | 122 ms | 4 | 0.9 MB |
+
+- The upload took 8 to 9 s. The stubs have 0.9% of the objects' bytes, and the rollups 5.5%, so three replicas keep 19%.
+- Whole blocks are fetched, so one sensor costs the bytes of its whole turbine. Column reads would take three round trips per block. Neither a year nor the write path has been measured.
+- The last row reads objects although the counts do not. The likely cause is that a sum whose readings nearly cancel is computed again from them.
+
+**Wrong guess: the shared cache would keep prefetched chunks until their use.** On nodes with 64 MiB, queries squeezed it below 1 MB. One node fetched 50 MB/s from 15 MB of objects, and the final checks of `TestRandomFaults` timed out.
+Each reader now holds its own latest requests, and chunks are 32 KiB.
