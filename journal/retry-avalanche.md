@@ -3,7 +3,7 @@
 ## Problem
 
 Nine nodes on one core carry 2.8 M `fleet` readings/s, with a burst of 10 s. Goodput then stayed near 2 M/s, and leaders changed ([source-lookup.md](source-lookup.md), [one-queue.md](one-queue.md)).
-The targets were 85% of the capacity until the backlog is gone, and no leader change. **The first is still missed.**
+The targets were 85% of the capacity until the backlog is gone, and no leader change. **The first is still missed, and the second in some runs.**
 
 All runs were on a virtual machine with a load average of 50 to 105, most of them two at a time on separate cores, without a data check.
 
@@ -56,7 +56,9 @@ The two rules were not measured apart on processes. In `TestStallAtTheStartOfAnO
 The cost follows from the rules: with 60 ms between zones a paused leader is suspected after about 450 ms instead of 175, and with over 125 ms it is replaced after 1.8 s. Neither was timed.
 
 **Left.** With nine nodes, each measures only the two peers that share its shards. A node that stalls beside two fast ones still loses its shards, as it should if it alone is slow.
-That happened before the burst in one of the three runs, and during it in one run with the kernel's default time slices.
+That happened before the burst in one of the three runs. Of ten further runs at 7.5 M/s with these rules and the variants below, eight had no leader change from the burst's start.
+One had 26, after a verdict on a slow leader, and in one the last of 26 changes from just before the burst fell into it.
+One run of the final version at 6 M/s had 3.8 to 5.0 M/s until the backlog was gone, 10 s after the burst, and then a p99 of 73 ms. It had 28 leader changes and six verdicts.
 
 ## Failed attempts
 
@@ -69,5 +71,10 @@ Goodput is the mean of the 25 s from the burst's start. Unchanged code had 1.8 t
 | The first row, and queued bodies stay in their sockets | 7.5 | 1.8 | Write memory fell from about 30 to 10 MB per node, but the heap grew nearly as fast |
 | And writes queue for 1.5 s | 7.5 | 2.4 | Up to 260 requests a second timed out or were abandoned in the queue |
 | The monitor thread runs under `SCHED_BATCH` | 7.5 | 2.6 | Its share fell only from 7 to 5% |
+| Uncached lines are parsed with the priority of live writes, and wait longer after the directory | 7.5 | 2.8, 2.1 | Within the noise |
+| The kernel's default time slice while the writes' delay exceeds 150 ms | 7.5 | 2.6, 1.9, 2.1 | Within the noise |
 
 **Wrong guess:** that keeping uncached retries from displacing cached requests would end the collapse. The retries then circulate for longer, and the nodes learn later.
+
+**The best lead:** with the kernel's default time slice from the start, instead of 0.3 ms, three runs had 3.5, 3.3 and 3.1 M/s. That would double the write latency beside queries ([queueing-delay.md](queueing-delay.md)),
+so it is not kept. Why the switch during a backlog gained nothing is not known. It may come too late, or may not have taken effect, which was not checked.
