@@ -18,7 +18,7 @@ var mutants = []mutant{
 		{"replication/consensus/recovery.go", "len(r.AwaitedPeers()) > 0 && (", "len(r.AwaitedPeers()) > 1 && ("},
 		{"replication/consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"}, // It would await the other report too.
 	}},
-	{"recovery needs no placement", "simulation.TestFormerVotersOnOldDisksElectNoLeader", true, []substitution{
+	{"recovery needs no placement", "simulation.TestFormerVotersOnOldDisksElectNoLeader", false, []substitution{
 		{"replication/consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"},
 	}},
 	{"repeated poll forgets a reported commit", "replication/consensus.TestRepeatedPollKeepsTheReportedCommit", false, []substitution{
@@ -283,6 +283,7 @@ var mutants = []mutant{
 	}},
 	{"election timeout ignores an overload", "simulation.TestStarvedNodesKeepTheirLeaderUntilItFails", false, []substitution{
 		{"replication/replica/peer_latency.go", "extraElectionFactor   = 8", "extraElectionFactor = 0"},
+		{"replication/replica/peer_latency.go", "overloadElectionTicks = 2 * ElectionTicks", "overloadElectionTicks = 0"},
 	}},
 	{"slow leader stays", "simulation.TestSlowLeaderIsReplacedUntilItIsFastAgain", false, []substitution{
 		{"replication/replica/slow_leaders.go", "return count > len(membership.Voters)/2", "return false"},
