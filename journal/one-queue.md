@@ -78,3 +78,20 @@ What is left, by the profile of the overloaded core:
 - A correction waits for the batch that it corrects, so a large farm has two batches in flight. It never catches up while a write takes over a second.
 
 A cold start into 2.8 M/s is not normal after 30 s either. Creating the series alone took that core 4 to 9 s, and first touches of memory were a third of it.
+
+## An overfilled write window
+
+`TestOverloadKeepsGoodputAndRefusesQuickly` failed in 3 of 48 runs, with requests for all shards. A trace of the window showed two causes, both just after the overload had cut it to a third.
+
+- A request is charged to its shards before the engine counts it. The charge's excess over the shard's share was subtracted from the engine's count, so each admitted request made room for the next: 10 MB entered a window of 1.4 MB.
+- The latencies of writes from the larger window shrank the limit per shard, whose waiters give up their slots in the window.
+
+| Change | Failed runs |
+|---|---|
+| Three refusals per write also while refusals wait; and without the queue of 500 ms | 12 of 192; 15 of 130 |
+| A shard's waiter enters the window again | 119 of 129 |
+| Ignore the latencies of writes from before the cut | 1 of 70 |
+| Count at least the shards' charges | 29 of 102 |
+| **The last two together** | 0 of 106 |
+
+Their effect on a real burst was not measured.

@@ -86,13 +86,21 @@ func (f *flowControl) hasRoomInWindow(priority admission.Priority) bool {
 		return heldBytes == 0 || max(pendingBytes, heldBytes) < f.writeWindow.backfillBytes.Load()
 	}
 	windowBytes := f.writeWindow.sizeBytes.Load() - heldBytes
+	if pendingBytes < windowBytes {
+		return true
+	}
+	// A request is charged to its shards before the engine counts it. Subtracting such a charge from the
+	// engine's count would make room for the next request, and so admit the whole queue.
 	shareBytes := f.computeShardShare()
-	for index := 0; pendingBytes >= windowBytes && index < len(f.shards); index++ {
+	var chargedBytes, excessBytes int64
+	for index := range f.shards {
 		if !stalls.Includes(topology.ShardID(index)) {
-			pendingBytes -= max(0, f.shards[index].pendingBytes.Load()-shareBytes)
+			shardBytes := f.shards[index].pendingBytes.Load()
+			chargedBytes += shardBytes
+			excessBytes += max(0, shardBytes-shareBytes)
 		}
 	}
-	return pendingBytes < windowBytes
+	return max(pendingBytes, chargedBytes)-excessBytes < windowBytes
 }
 
 func rejectRequest(cause error) *Error {

@@ -44,6 +44,9 @@ type writeWindow struct {
 	leastLatency      time.Duration
 	scale, shardScale float64
 	sample            commitSample
+	// cutTime is when an overload last halved unloadedLatency. Earlier writes waited in a larger write window,
+	// so their latency says nothing about the scales.
+	cutTime time.Time
 	// slowShare is the moving share of the commits that took longer than congestedLatency.
 	slowShare float64
 }
@@ -98,8 +101,10 @@ func (w *writeWindow) endWrite(write submission, now time.Time, committedBytes i
 		if write.hasBusyShard {
 			latencies = &sample.busy
 		}
-		latencies.byteSeconds += float64(committedBytes) * latency.Seconds()
-		latencies.sizeBytes += float64(committedBytes)
+		if write.start.After(w.cutTime) {
+			latencies.byteSeconds += float64(committedBytes) * latency.Seconds()
+			latencies.sizeBytes += float64(committedBytes)
+		}
 		w.slowShare *= 15.0 / 16
 		if latency > congestedLatency {
 			w.slowShare += 1.0 / 16
@@ -121,6 +126,10 @@ func (w *writeWindow) endWrite(write submission, now time.Time, committedBytes i
 	rise := float64(w.unloadedLatency-w.leastLatency) * min(elapsed, time.Second).Seconds() / leastLatencyRiseTime.Seconds()
 	w.leastLatency = min(w.leastLatency+time.Duration(rise), w.unloadedLatency)
 	if isOverloaded {
+		if w.unloadedLatency > 2*w.leastLatency {
+			w.cutTime = now
+			sample.ordinary, sample.busy = latencySample{}, latencySample{}
+		}
 		w.unloadedLatency = w.leastLatency
 	}
 	change := float64(sample.committedBytes)/elapsed.Seconds() - w.bytesPerSecond
