@@ -159,6 +159,9 @@ func (s *Service) run(ctx context.Context, p *plan.Plan, decoder *pages.Decoder,
 		p.Aggregation.ShardKey, err = s.config.Router.Layout().ShardKey, s.checkAnalysisFormat()
 	}
 	if err == nil {
+		err = restrictPlan(ctx, p)
+	}
+	if err == nil {
 		err = p.Prepare()
 	}
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
@@ -61,8 +62,11 @@ type answerPiece[Tag any] struct {
 }
 
 // ShareAnswer passes to sink what produce writes, either in this call or in a later one with an equal key.
-// So key must determine the answer, and produce must read the clock itself.
+// So key and the scope of ctx must determine the answer, and produce must read the clock itself.
 func (s *Service) ShareAnswer(ctx context.Context, key string, sink AnswerSink, produce func(AnswerSink) error) error {
+	if permitted := scope.FromContext(ctx); permitted != nil {
+		key = "\x00" + permitted.Key() + key // A scope's key is self-delimiting, and no other key starts with a zero.
+	}
 	return s.sharedAnswers.run(ctx, s, key, sink, produce)
 }
 

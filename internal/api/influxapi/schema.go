@@ -8,6 +8,7 @@ import (
 
 	"github.com/influxdata/influxql"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -113,7 +114,7 @@ func (x *execution) markTags(condition influxql.Expr, measurements selectorUnion
 	if len(candidates) == 0 {
 		return nil
 	}
-	prefix := fmt.Sprint(measurements)
+	prefix := scope.FromContext(x.ctx).Key() + fmt.Sprint(measurements)
 	listTags := sync.OnceValues(func() ([]string, error) { return x.listTagKeys(measurements, row.AllTime) })
 	listFields := sync.OnceValues(func() ([]string, error) { return x.listLabelValues(measurements, row.AllTime, row.FieldLabel) })
 	for _, reference := range candidates {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -29,6 +30,8 @@ type Analysis struct {
 	EndField, EndZone string
 	// ShardKey is the label that names a turbine. The coordinator sets it.
 	ShardKey string
+	// Scope limits the series that Conditions, BinBy and EndField may read. The coordinator sets it.
+	Scope *scope.Scope
 }
 
 // IsAnalysis reports whether a has percentiles or an Analysis. Such a query bypasses the caches of dashboards.

@@ -30,7 +30,8 @@ func (c *stateCounter) collectEvents(series catalog.Selection, times row.TimeRan
 	c.series = series
 	times.Max = min(times.Max, c.plan.now)
 	ends := catalog.Selection{Source: series.Source}
-	if field, isDefined := c.catalog.LookupField(series.Source, []byte(aggregation.EndField)); isDefined {
+	if field, isDefined := c.catalog.LookupField(series.Source, []byte(aggregation.EndField)); isDefined &&
+		aggregation.Scope.ContainsSeries(c.catalog.SourceKey(series.Source), aggregation.EndField) {
 		ends.Fields = []row.FieldIndex{field}
 	}
 	cursor := c.joiner.openCursor(0, c.parseEnds, func(reader *store.Reader, visit ChunkVisitor) error { return readChunks(reader, ends, times, visit) })

@@ -79,7 +79,7 @@ func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange) (found catalog.S
 	for _, label := range sensor.Labels {
 		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, label.Name, label.Value))
 	}
-	if field, isDefined := j.catalog.LookupField(j.source, []byte(sensor.Name)); isDefined &&
+	if field, isDefined := j.catalog.LookupField(j.source, []byte(sensor.Name)); isDefined && j.aggregation.Scope.ContainsSeries(key, sensor.Name) &&
 		!slices.ContainsFunc(sensor.Labels, func(label labels.Label) bool { return string(row.FindLabel(key, label.Name)) != label.Value }) {
 		found = catalog.Selection{Source: j.source, Fields: []row.FieldIndex{field}}
 	}
@@ -89,7 +89,7 @@ func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange) (found catalog.S
 	matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, j.aggregation.ShardKey, string(turbine)))
 	var candidates [distanceCount][]catalog.Selection
 	candidateCount := 0
-	err = j.catalog.SelectWithBudget([][]*labels.Matcher{matchers}, j.meter.ChargeWork, func(selection catalog.Selection) bool {
+	err = j.catalog.SelectWithBudget(j.aggregation.Scope.Restrict([][]*labels.Matcher{matchers}), j.meter.ChargeWork, func(selection catalog.Selection) bool {
 		found = catalog.Selection{Source: selection.Source, Fields: slices.Clone(selection.Fields)}
 		distance := measureDistance(key, j.catalog.SourceKey(selection.Source))
 		candidates[distance] = append(candidates[distance], found)

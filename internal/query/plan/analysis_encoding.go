@@ -3,6 +3,7 @@ package plan
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
@@ -22,7 +23,7 @@ func appendAnalysis(dst []byte, aggregation *aggregate.Aggregation) []byte {
 		dst = wire.AppendBytes(wire.AppendUvarints(dst, condition.Operand.Bits), condition.Operand.Text)
 	}
 	dst = wire.AppendBool(wire.AppendFloats(appendSensor(dst, aggregation.BinBy), aggregation.BinWidth), aggregation.CountsStates)
-	return wire.AppendStrings(dst, aggregation.EndField, aggregation.EndZone, aggregation.ShardKey)
+	return wire.AppendStrings(dst, aggregation.EndField, aggregation.EndZone, aggregation.ShardKey, aggregation.Scope.Key())
 }
 
 func decodeAnalysis(decoder *wire.Decoder, aggregation *aggregate.Aggregation) {
@@ -39,6 +40,10 @@ func decodeAnalysis(decoder *wire.Decoder, aggregation *aggregate.Aggregation) {
 	}
 	aggregation.BinBy, aggregation.BinWidth, aggregation.CountsStates = decodeSensor(decoder), decoder.Float64(), decoder.Bool()
 	aggregation.EndField, aggregation.EndZone, aggregation.ShardKey = string(decoder.Bytes()), string(decoder.Bytes()), string(decoder.Bytes())
+	var err error
+	if aggregation.Scope, err = scope.Decode(decoder.Bytes()); err != nil {
+		decoder.Fail()
+	}
 }
 
 func appendSensor(dst []byte, sensor aggregate.Sensor) []byte {

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -76,14 +77,7 @@ func decodeGrouping(decoder *wire.Decoder) *aggregate.Grouping {
 
 // AppendSelectors appends selectors as a request holds them.
 func AppendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
-	dst = wire.AppendUvarints(dst, uint64(len(selectors)))
-	for _, matchers := range selectors {
-		dst = wire.AppendUvarints(dst, uint64(len(matchers)))
-		for _, matcher := range matchers {
-			dst = wire.AppendStrings(append(dst, byte(matcher.Type)), matcher.Name, matcher.Value)
-		}
-	}
-	return dst
+	return scope.AppendSelectors(dst, selectors)
 }
 
 // DecodeRequest reverses AppendRequest, and prepares the plan.
@@ -98,18 +92,7 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	assigned := Assignment{Linearizable: decoder.Bool(), Shards: DecodeShards(&decoder)}
 	p.Range = row.TimeRange{Min: readInt64(), Max: readInt64()}
 	p.Timeout, p.MaxSeries, p.LatestBefore, p.MinGap = time.Duration(readInt64()), int(readInt64()), readInt64(), time.Duration(readInt64())
-	for range decoder.Count() {
-		var matchers []*labels.Matcher
-		for range decoder.Count() {
-			matchType := labels.MatchType(decoder.Byte())
-			matcher, err := labels.NewMatcher(matchType, string(decoder.Bytes()), string(decoder.Bytes()))
-			if err != nil || matchType > labels.MatchNotRegexp {
-				decoder.Fail()
-			}
-			matchers = append(matchers, matcher)
-		}
-		p.Selectors = append(p.Selectors, matchers)
-	}
+	p.Selectors = scope.DecodeSelectors(&decoder)
 	p.Windows = aggregate.Windows{Function: aggregate.WindowFunction(decoder.Byte()), FirstEnd: readInt64(), Step: readInt64(), Length: readInt64(), Count: int(readInt64())}
 	aggregation := &p.Aggregation
 	p.LabelName, aggregation.Zone = string(decoder.Bytes()), string(decoder.Bytes())

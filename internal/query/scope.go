@@ -1,0 +1,40 @@
+package query
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+)
+
+// maxRestrictedBytes bounds the selectors of a request once each is combined with each selector of its scope.
+const maxRestrictedBytes = 4 * plan.MaxSelectorBytes
+
+// RestrictRequest limits request to the scope of ctx. Every read of series must pass through it, as those of a Service do.
+// The scope becomes part of the selectors, and so of the key of every cache and of every execution that peers share.
+func RestrictRequest(ctx context.Context, request Request) (Request, error) {
+	permitted := scope.FromContext(ctx)
+	if permitted == nil {
+		return request, nil
+	}
+	requestedBytes := len(scope.AppendSelectors(make([]byte, 0, 256), request.Selectors))
+	if sizeBytes := requestedBytes*len(permitted.Selectors()) + len(request.Selectors)*len(permitted.Key()); sizeBytes > maxRestrictedBytes {
+		return Request{}, fmt.Errorf("%w: %d selectors combined with the %d of the token take %d bytes, above the limit of %d",
+			ErrInvalid, len(request.Selectors), len(permitted.Selectors()), sizeBytes, maxRestrictedBytes)
+	}
+	request.Selectors = permitted.Restrict(request.Selectors)
+	return request, nil
+}
+
+// restrictPlan applies the scope of ctx to the series that p selects, and to those that its analysis reads beside them.
+func restrictPlan(ctx context.Context, p *plan.Plan) (err error) {
+	if len(p.Selectors) == 0 && p.Operation < plan.OperationLabelNames { // Plan.Prepare refuses it.
+		return nil
+	}
+	if p.Aggregation.IsAnalysis() {
+		p.Aggregation.Scope = scope.FromContext(ctx)
+	}
+	p.Request, err = RestrictRequest(ctx, p.Request)
+	return err
+}
