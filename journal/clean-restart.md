@@ -51,6 +51,16 @@ Three voters cannot remove the holder without the owner.
 That majority is needed to commit anyway, and with three voters it is the holder, so one rule serves every size. No message or record changed. A silent learner now counts as a dead peer too, because a poll awaits learners.
 One more rule was needed for liveness: an owner with a valid witness awaited only its holder, which a larger group can remove and delete. A report of that removal now ends the wait.
 
+## A learner that was promoted while its node stopped
+
+Seed 5 of `TestRandomFaults` adds a node, kills another, and reboots the new one cleanly. In one of two runs the new node then stayed recovering, and its shards had no leader.
+The first suspect, the recovery of a learner of four voters, was wrong. A test of only those three steps failed in 2 of 60 runs, always on the shards that had segments to send.
+
+A stop takes about 0.3 s, in which the replicas poll their peers. A new learner that was still downloading its first segment had no membership, so its shutdown was done at once. It kept working, installed the segment,
+and was promoted. The process then ended as the fourth voter beside a dead one, without a token.
+
+Repeating its shutdown poll when it becomes a member leaves a race at the exit, so such a learner now stops working instead. `TestLearnerThatCannotLeaveATokenIsNotPromoted` scripts the case. Seed 5 had been replaced by seed 7, and is back.
+
 ## Power loss
 
 `node vouch --all` is one command. **Shards whose three replicas are all back still wait for the metadata group.** The counterexample: a shard moves from {A, B, C} to {A, D, E}. A, B and C return on

@@ -354,7 +354,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 
 // TestRandomFaults runs fixed seeds with three and five nodes. SENSORLOG_TEST_ROUNDS=N runs N new seeds
 // instead, or N consecutive ones from SENSORLOG_TEST_SEED. One seed in three uses five nodes.
-func TestRandomFaults(t *testing.T) { runSeeds(t, []int{1, 3, 7}, false) }
+func TestRandomFaults(t *testing.T) { runSeeds(t, []int{1, 3, 5}, false) }
 
 // TestRandomFaultsWithChurn is TestRandomFaults while farms grow, series are deleted, readings expire and the directory is rebuilt.
 func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, []int{2, 4}, true) }

@@ -36,7 +36,7 @@ type shutdown struct {
 	startTick                       uint64
 	// responders are the peers that have answered the poll with nonce, and trustedResponders those of them that are not recovering.
 	responders, trustedResponders []topology.ReplicaID
-	// isFrozen means that the token is written, so that the replica must not promise anything more.
+	// isFrozen means that the replica must not promise anything more, because its token is written or it is a learner that can leave none.
 	isFrozen, isDone bool
 }
 
@@ -48,7 +48,18 @@ func (r *Replica) BeginShutdown() {
 	}
 	r.shutdown = &shutdown{nonce: r.config.Random.Uint64(), silenceDeadline: r.now + r.config.ElectionTicks/2, holderDeadline: r.computeHolderDeadline(), startTick: r.now}
 	r.shutdown.isDone = !r.needsShutdownToken()
+	// The node's other replicas can delay its exit. A learner that caught up meanwhile would be promoted, and stop as a voter without a token.
+	if !r.canLeaveShutdownToken() && !r.Membership().IsVoter(r.id) {
+		r.freeze()
+	}
 	r.tickShutdown()
+}
+
+// freeze ends the replica's part in the protocol. Without a leader, it does not acknowledge a segment install that is still running.
+func (r *Replica) freeze() {
+	r.shutdown.isFrozen = true
+	r.becomeFollower(r.hard.Term, 0)
+	r.unansweredPolls = nil
 }
 
 func (r *Replica) computeHolderDeadline() uint64 {
@@ -71,7 +82,11 @@ func (r *Replica) IsShutdownDone() bool { return r.shutdown != nil && r.shutdown
 
 // needsShutdownToken reports whether the poll after a reboot would await a member that has not answered.
 func (r *Replica) needsShutdownToken() bool {
-	return r.recovery == nil && r.Membership().Contains(r.id) && len(r.listSilentMembers()) > 0
+	return r.canLeaveShutdownToken() && len(r.listSilentMembers()) > 0
+}
+
+func (r *Replica) canLeaveShutdownToken() bool {
+	return r.recovery == nil && r.Membership().Contains(r.id)
 }
 
 func (r *Replica) listSilentMembers() []topology.ReplicaID {
@@ -109,10 +124,8 @@ func (r *Replica) tickShutdown() {
 	case state.isFrozen || r.chooseShutdownTokenHolder() == 0:
 		state.isDone = true
 	default:
-		state.isFrozen = true
+		r.freeze()
 		state.holderDeadline = r.computeHolderDeadline()
-		r.becomeFollower(r.hard.Term, 0)
-		r.unansweredPolls = nil
 		r.hard.OwnShutdownToken = ShutdownToken{r.chooseShutdownTokenHolder(), r.config.Random.Uint64() | 1}
 		r.hardChanged = true
 		r.sendShutdownToken()

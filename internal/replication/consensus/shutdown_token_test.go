@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -58,6 +59,22 @@ func TestTokenWorksInGroupsOfAnySize(t *testing.T) {
 			}
 		})
 	}
+}
+
+// D has no entry when its node begins to stop. As a fourth voter without a token, it would leave A and B without a majority after its reboot.
+func TestLearnerThatCannotLeaveATokenIsNotPromoted(t *testing.T) {
+	c := newCluster(t)
+	c.proposeChange(A, AddLearner, D)
+	c.commit(A, B)
+	c.nodes[D].BeginShutdown()
+	c.commit(A, B, D)
+	if _, err := c.nodes[A].ProposeChange(Change{Kind: Promote, Replica: D}); !errors.Is(err, ErrLearnerBehind) {
+		t.Errorf("the promotion returned %v, expected %v", err, ErrLearnerBehind)
+	}
+	c.commit(A, B, D)
+	c.reboot(D)
+	c.tick(10*electionTicks, A, B, D)
+	c.requireProgress(A, B, D)
 }
 
 // C has not heard of its removal, so B's rebuild has not voided the token.

@@ -112,6 +112,9 @@ func (c *lifecycle) createReplica(shard topology.ShardID) (topology.ReplicaID, C
 			created := c.newGroup(key, opened, report)
 			created.group.isNew = true
 			c.startGroup(created, false)
+			if c.isStopping { // Host.BeginShutdown may have passed, and the replica must not be promoted before the exit.
+				created.group.core.BeginShutdown()
+			}
 			condition = c.persistence.awaitSync()
 			return
 		}
