@@ -243,11 +243,49 @@ async function checkIncompleteBuckets() {
   assert.deepEqual(await readMeans(), [1, 1, 5]);
 }
 
+/** Returns the cells of the table with the given index, by row. */
+const readRows = (index = 0) =>
+  page.locator("table:has(thead)").nth(index).locator("tbody tr").evaluateAll((rows) => rows.map((row) => [...row.cells].map((cell) => cell.textContent)));
+
+async function checkPowerCurve() {
+  await showState({ view: "curve", match: "generated", period: "1d" });
+  assert.deepEqual((await readRows()).slice(0, 4), [
+    ["generated g1", "4", "300", "0", "400", "4"], ["generated g1", "5", "500", "500", "500", "4"], ["generated g1", "6", "600", "600", "600", "4"],
+    ["generated g2", "4", "800", "800", "800", "2"],
+  ]);
+  await page.getByLabel("Where").fill('mode == "run"');
+  await page.keyboard.press("Enter");
+  await page.waitForFunction(() => window.drawnColumns[1][0] === 400);
+  assert.deepEqual(await page.evaluate(() => [0, 1, 4].map((column) => window.drawnColumns[column])), [[4, 5, 6], [400, 500, 600], [800, 1000, 1200]]);
+  await page.locator(".plot").press("End");
+  await waitForText("1,200 (1,200 to 1,200)");
+  await showState({ view: "curve", match: "generated", against: "no_such_sensor" });
+  await waitForText("No step of this period has both these readings and no_such_sensor");
+}
+
+async function checkTimeInState() {
+  await showState({ view: "states", match: "mode", period: "1d" });
+  assert.deepEqual(await readRows(), [
+    ["mode g1", "fault", "8.33%", "0.1667", "2", "1"], ["mode g1", "run", "91.67%", "1.833", "2", "2"], ["mode g2", "run", "100.00%", "1", "1", "1"],
+  ]);
+  await showState({ view: "states", match: "mode", period: "1d", per: "farm" });
+  assert.deepEqual(await readRows(), [["mode", "fault", "5.56%", "0.1667", "3", "1"], ["mode", "run", "94.44%", "2.833", "3", "3"]]);
+}
+
+async function checkSilentSensorsOfTheFleet() {
+  await showState({ view: "silent" });
+  await waitForText("Silent for 1d: 1 sensors of 1 turbines.");
+  assert.deepEqual((await readRows(1)).map(([sensor]) => sensor), ["archived"]);
+  // Of the other turbines, only g2 stopped over an hour before base.
+  await showState({ view: "silent", silent: `${Math.round((Date.now() - base) / 60_000) + 60}m` });
+  assert.deepEqual((await readRows(0)).map((cells) => cells.slice(0, 3)), [["g", "g2", "3"], ["a", "a1", "1"]]);
+}
+
 for (const check of [
   checkWrongToken, checkDirectionNames, checkAnglesEndWithTheirSensor, checkReportingCounts, checkSilentCountNamesItsSensor, checkLargeIntegers, checkCloseValues,
   checkSeriesWithoutMeasurement, checkShowLoadsAgain, checkDeletedRangeIsAGap, checkChartBelowTheReadingsFloor, checkPhoneShowsValueAndAge, checkCutSearch,
   checkKeyboardAndSlowerSeries, checkPhoneShowsAllDigits, checkFixedRangeEndsWithTheChart, checkTypingInAClosedList, checkCircularMeanOnlyOfDirections,
-  checkFailuresGiveAReason, checkComparison, checkFallBesideAStoppedTurbine, checkIncompleteBuckets,
+  checkFailuresGiveAReason, checkComparison, checkPowerCurve, checkTimeInState, checkSilentSensorsOfTheFleet, checkFallBesideAStoppedTurbine, checkIncompleteBuckets,
 ]) {
   await check().catch((error) => problems.push(`${check.name}: ${error.message}`));
 }

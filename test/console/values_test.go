@@ -61,6 +61,18 @@ func buildValueLines(base int64) string {
 	addLine("farm=e,turbine=fast", "wtg_ambient_temp=1,wtg_active_power=2,wind_direction=350,tower=3,energy_counter=5535205103i", base)
 	addLine("farm=e,turbine=fast", "wind_direction=20", base+1)
 	addLine("farm=e,turbine="+strings.Repeat("long_name_", 6), strings.Repeat("long_sensor_", 5)+"=1", base)
+	// Two hours of 10-minute rows. The power is 100 times the wind speed, but 0 in the one fault of g1, and g2 produces twice as much.
+	for step := range int64(12) {
+		windSpeed, second := 4+step%3, base-7200+600*step
+		fields := fmt.Sprintf(`wind_speed=%d,generated=%d,mode="run"`, windSpeed, 100*windSpeed)
+		if step == 3 {
+			fields = `wind_speed=4,generated=0,mode="fault"`
+		}
+		addLine("farm=g,turbine=g1", fields, second)
+		if step < 6 {
+			addLine("farm=g,turbine=g2", fmt.Sprintf(`wind_speed=%d,generated=%d,mode="run"`, windSpeed, 200*windSpeed), second)
+		}
+	}
 	addLine("farm=a,turbine=a1", "archived=7", base-200*86400)
 	return lines.String()
 }

@@ -4,17 +4,23 @@ import { updateAges } from "./age.js";
 import { RequestError } from "./api.js";
 import { createChartView } from "./chart.js";
 import { createClusterView } from "./cluster.js";
+import { createCurveView } from "./curve.js";
 import { createGroupView } from "./group.js";
 import { createLatestView } from "./latest.js";
 import { createOverviewView } from "./overview.js";
 import { LOADING_TEXT, createLink, readState, updateChildren } from "./page.js";
 import { SELECTOR_HELP } from "./selector.js";
+import { createSilentView } from "./silent.js";
+import { createStatesView } from "./states.js";
 
 const VIEWS = [
   { name: "overview", title: "Overview", create: createOverviewView },
   { name: "group", title: "Farm", create: createGroupView },
   { name: "chart", title: "Chart", create: createChartView },
   { name: "latest", title: "Latest values", create: createLatestView },
+  { name: "curve", title: "Power curve", create: createCurveView },
+  { name: "states", title: "Time in state", create: createStatesView },
+  { name: "silent", title: "Silent sensors", create: createSilentView },
   { name: "cluster", title: "Cluster", create: createClusterView },
 ];
 const RETRY_MILLISECONDS = 2000;

@@ -52,6 +52,13 @@ export async function fetchLabelValues(label, match, signal, limit = MAX_OPTIONS
   return (await fetchJSON(`label/${encodeURIComponent(label)}/values`, { "match[]": match, limit: String(limit) }, signal)).data;
 }
 
+/** Returns no picker if there is only the default bucket. @param {AbortSignal} signal */
+export async function createBucketPickers(signal) {
+  const { bucket = "" } = readState();
+  const buckets = await fetchLabelValues("_bucket", '{_bucket!=""}', signal);
+  return buckets.length > 0 || bucket ? [createPicker("Bucket", "bucket", ["", ...buckets], bucket, "default")] : [];
+}
+
 /** @param {Labels} labels @param {AbortSignal} signal */
 async function fetchMeasurements(labels, signal) {
   const [measurements, namesWithoutMeasurement] = await Promise.all([
@@ -69,8 +76,8 @@ async function fetchMeasurements(labels, signal) {
  */
 export async function chooseSensor(group, signal) {
   const { bucket = "", sensor, measurement } = readState();
-  const [buckets, sensors] = await Promise.all([
-    fetchLabelValues("_bucket", '{_bucket!=""}', signal),
+  const [bucketPickers, sensors] = await Promise.all([
+    createBucketPickers(signal),
     fetchLabelValues("__name__", formatSelector({ ...group, _bucket: bucket }, '__name__!=""'), signal),
   ]);
   /** @type {Labels} */
@@ -82,6 +89,5 @@ export async function chooseSensor(group, signal) {
     labels._measurement = chosen === NO_MEASUREMENT ? "" : chosen;
     pickers.push(createPicker("Measurement", "measurement", measurements, chosen));
   }
-  if (buckets.length > 0 || bucket) pickers.push(createPicker("Bucket", "bucket", ["", ...buckets], bucket, "default"));
-  return { labels, pickers: [...pickers, createSilentAgePicker(), createAnglePicker()] };
+  return { labels, pickers: [...pickers, ...bucketPickers, createSilentAgePicker(), createAnglePicker()] };
 }

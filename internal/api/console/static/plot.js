@@ -113,13 +113,13 @@ function buildColumns({ timestamps, mean, min, max }) {
   const rows = timestamps.flatMap((timestamp, index) => {
     // A value that is not finite arrives as a string.
     const row = [timestamp, ...[mean, max, min].map((values) => typeof values[index] === "number" ? values[index] : null)];
-    return intervals[index] > maxInterval ? [row, [timestamp + 1, null, null, null]] : [row];
+    return intervals[index] > maxInterval ? [row, [timestamp + Math.min(1, intervals[index] / 2), null, null, null]] : [row];
   });
   return /** @type {uPlot.AlignedData} */ ([0, 1, 2, 3].map((column) => rows.map((row) => row[column])));
 }
 
-/** Names each series by its sensor and the labels that tell it from the others. @param {Buckets[]} series */
-function buildTitles(series) {
+/** Names each series by its sensor and the labels that tell it from the others. @param {{labels: Labels}[]} series */
+export function buildTitles(series) {
   const names = ["__name__", ...splitLabels(series).varyingNames];
   return series.map(({ labels }) => names.map((name) => labels[name] ?? "").join(" ").trim());
 }
@@ -140,11 +140,17 @@ export class Plot {
   #incompleteStarts = [];
   #height;
   #onZoom;
+  #binSensor;
 
-  /** @param {number} height @param {(range: TimeRange) => void} onZoom Receives the range that the user dragged over. */
-  constructor(height, onZoom) {
+  /**
+   * @param {number} height
+   * @param {((range: TimeRange) => void) | string} axis For an axis of time, the function that receives the range that the user dragged over.
+   *   Otherwise the name of the sensor whose bins take the place of the timestamps.
+   */
+  constructor(height, axis) {
     this.#height = height;
-    this.#onZoom = onZoom;
+    if (typeof axis === "string") this.#binSensor = axis;
+    else this.#onZoom = axis;
     const observer = new ResizeObserver(() => {
       if (this.element.isConnected) return this.#plot?.setSize({ width: this.element.clientWidth, height });
       observer.disconnect();
@@ -202,6 +208,9 @@ export class Plot {
     const lines = { stroke: "#8080802a", width: 1 };
     const axis = { stroke: getComputedStyle(this.element).color, font: "12px system-ui, sans-serif", grid: lines, ticks: lines };
     const edge = { stroke: "transparent", points: { show: false }, class: "band-edge" };
+    const hasTimeAxis = this.#binSensor === undefined;
+    /** @param {number} position */
+    const formatPosition = (position) => hasTimeAxis ? uPlot.fmtDate(TIME_TEMPLATE)(new Date(position)) : String(position);
     /** @param {uPlot} plot @param {number | null} mean @param {number} column @param {number | null} index */
     const formatValue = (plot, mean, column, index) => {
       const text = formatLegendValue(plot, mean, column, index);
@@ -209,7 +218,7 @@ export class Plot {
       const timestamp = plot.data[0][Number(index)];
       const isIncomplete = timestamp === this.#unfinishedStart || timestamp >= this.#incompleteStarts[(column - 1) / 3];
       // A series without a bucket at the cursor's time shows its nearest one.
-      return `${text}${isIncomplete ? " so far" : ""}${index === plot.cursor.idx ? "" : ` at ${uPlot.fmtDate(TIME_TEMPLATE)(new Date(timestamp))}`}`;
+      return `${text}${isIncomplete ? " so far" : ""}${index === plot.cursor.idx ? "" : ` at ${formatPosition(timestamp)}`}`;
     };
     /** @param {uPlot} _ @param {number[]} ticks */
     const formatTicks = (_, ticks) => ticks.map((tick) => tick.toLocaleString("en", { maximumSignificantDigits: 15, notation: Math.abs(tick) < 1e15 ? "standard" : "scientific" }));
@@ -218,19 +227,19 @@ export class Plot {
       height: this.#height,
       ms: 1,
       fmtDate: (template) => uPlot.fmtDate(convertDateTemplate(template)),
-      scales: { x: { range: () => [this.#range.start, this.#range.end] } },
-      axes: [{ ...axis, space: 90 }, { ...axis, values: formatTicks, size: (_, texts) => 24 + 7 * Math.max(3, ...(texts ?? []).map((text) => text.length)) }],
+      scales: { x: { time: hasTimeAxis, range: () => [this.#range.start, this.#range.end] } },
+      axes: [{ ...axis, space: 90, label: this.#binSensor }, { ...axis, values: formatTicks, size: (_, texts) => 24 + 7 * Math.max(3, ...(texts ?? []).map((text) => text.length)) }],
       // Each series has three columns: mean, maximum and minimum.
-      series: [{ value: TIME_TEMPLATE }, ...titles.flatMap((label, index) => [
+      series: [hasTimeAxis ? { value: TIME_TEMPLATE } : { label: this.#binSensor }, ...titles.flatMap((label, index) => [
         { label, stroke: COLORS[index], width: 1.6, value: formatValue, points: { filter: listLonePoints } }, edge, edge,
       ])],
       bands: titles.map((_, index) => ({ series: [3 * index + 2, 3 * index + 3], fill: `${COLORS[index]}2a` })),
-      cursor: { y: false, drag: { setScale: false }, hover: { prox: HOVER_PIXELS } },
+      cursor: { y: false, drag: { x: hasTimeAxis, setScale: false }, hover: { prox: HOVER_PIXELS } },
       hooks: {
         drawAxes: [(plot) => this.#shadeIncompleteBuckets(plot)],
         setSelect: [(plot) => {
           const { left, width } = plot.select;
-          if (width > 4) this.#onZoom({ start: plot.posToVal(left, "x"), end: plot.posToVal(left + width, "x") });
+          if (width > 4) this.#onZoom?.({ start: plot.posToVal(left, "x"), end: plot.posToVal(left + width, "x") });
         }],
         setSeries: [(plot, column, { show }) => {
           if (column === null || column % 3 !== 1 || show === undefined) return;

@@ -9,6 +9,8 @@ import { formatNumber, formatSelector } from "./format.js";
 /** @typedef {{labels: Labels, timestamp: number, text: string, number: number | undefined, isSilent: boolean}} Reading */
 
 const MAX_SERIES = 500_000;
+/** About a million values. Many more would freeze the page. */
+const MAX_ANSWER_CHARACTERS = 30_000_000;
 
 /**
  * One source of a compact answer. A value that is a number comes with its digits.
@@ -32,7 +34,8 @@ function parseSources(body) {
 
 /** @param {Record<string, string>} parameters @param {AbortSignal} signal @returns {Promise<Reading[]>} */
 async function fetchReadings(parameters, signal) {
-  const body = await fetchText("latest", { ...parameters, format: "compact", precision: "ms", max_series: String(MAX_SERIES) }, signal);
+  const body = await fetchText("latest", { ...parameters, format: "compact", precision: "ms" }, signal);
+  if (body.length > MAX_ANSWER_CHARACTERS) throw new Error(`The answer has over ${MAX_ANSWER_CHARACTERS} characters, too many to show. Open a farm, or choose a longer silence.`);
   const sources = parseSources(body);
   const names = sources.flatMap((source) => source.new_names ?? []);
   return sources.flatMap((source) => source.names.flatMap(([first, count]) => names.slice(first, first + count)).map((name, index) => {
@@ -48,12 +51,15 @@ async function fetchReadings(parameters, signal) {
   }));
 }
 
+/** Returns the last reading of each silent series. @param {string} match @param {AbortSignal} signal */
+export function fetchSilent(match, signal) {
+  return fetchReadings({ "match[]": match, silent_for: readSilentAge() }, signal);
+}
+
 /** Returns one reading per series. The query for silent series also finds those with a wrong clock. @param {string} match @param {AbortSignal} signal */
 export async function fetchLatest(match, signal) {
   await refreshDeclaration(signal);
-  const answers = await Promise.all([
-    fetchReadings({ "match[]": match }, signal), fetchReadings({ "match[]": match, silent_for: readSilentAge() }, signal),
-  ]);
+  const answers = await Promise.all([fetchReadings({ "match[]": match, max_series: String(MAX_SERIES) }, signal), fetchSilent(match, signal)]);
   return [...new Map(answers.flat().map((reading) => [formatSelector(reading.labels), reading])).values()];
 }
 

@@ -6,9 +6,9 @@ import { changeState, createElement, createLink, readState } from "./page.js";
 
 export const SELECTOR_HELP = 'A selector names a sensor, labels or both, with values in quotes: power{turbine="t00412"} or {farm="f003"}.';
 
-export function createSelectorForm() {
+export function createSelectorForm(placeholder = 'power{turbine="t00412"}') {
   const input = createElement("input", {
-    id: "selector", value: readState().match ?? "", placeholder: 'power{turbine="t00412"}', ariaLabel: "Selector", spellcheck: false,
+    id: "selector", value: readState().match ?? "", placeholder, ariaLabel: "Selector", spellcheck: false,
   });
   /** @param {Event} event */
   const onsubmit = (event) => {
