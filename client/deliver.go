@@ -319,7 +319,7 @@ func (d *delivery) post(target *node, request call, decode func(encoded []byte) 
 }
 
 func (p *part) applyResult(result *binarywrite.Result, current *session) {
-	ids := &current.shards[p.Shard]
+	ids := current.findShardIDs(p.Shard)
 	switch result.Outcome {
 	case binarywrite.Committed:
 		p.isFinished = true

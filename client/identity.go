@@ -91,7 +91,7 @@ func (c *cluster) updateSession() (any, error) {
 	}
 	c.view.Store(&leaderView{nodes: c.seeds})
 	c.refreshedAt.Store(0)
-	c.session.Store(&session{Cluster: selected, hash: selected.Hash(), shards: make([]shardIDs, selected.ShardCount)})
+	c.session.Store(&session{Cluster: selected, hash: selected.Hash()})
 	return nil, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
@@ -17,13 +18,21 @@ const maxCachedSeries = 1 << 20
 type session struct {
 	binarywrite.Cluster
 	hash   uint64
-	shards []shardIDs
+	shards sync.Map // Of *shardIDs by topology.ShardID. Shards may be added at any time.
 	routes routeCache
+}
+
+func (s *session) findShardIDs(shard topology.ShardID) *shardIDs {
+	ids, found := s.shards.Load(shard)
+	if !found {
+		ids, _ = s.shards.LoadOrStore(shard, new(shardIDs))
+	}
+	return ids.(*shardIDs)
 }
 
 // encodePart sets p.sent.
 func (s *session) encodePart(p *part) {
-	shardEpoch, encoded, checksum := s.shards[p.Shard].encodeRows(p.rows, p.needsNames)
+	shardEpoch, encoded, checksum := s.findShardIDs(p.Shard).encodeRows(p.rows, p.needsNames)
 	p.sent = binarywrite.Part{Destination: p.Destination, Epoch: sharding.JoinEpochs(p.directoryEpoch, shardEpoch), Rows: encoded, NameChecksum: checksum}
 }
 

@@ -106,6 +106,9 @@ func (c *cluster) send(ctx context.Context, target *node, request call) (*http.R
 	if request.batchID != "" {
 		outgoing.Header.Set("Idempotency-Key", request.batchID)
 	}
+	if request.path == binarywrite.RoutesPath {
+		outgoing.Header.Set(binarywrite.AddedShardsHeader, "true")
+	}
 	if request.isFromEarlierSpool {
 		outgoing.Header.Set(binarywrite.EarlierSpoolHeader, "true")
 	}

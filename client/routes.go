@@ -167,7 +167,7 @@ func (d *delivery) fetchRoutes() (sharding.DirectoryEpoch, error) {
 func (d *delivery) requestRoutes(demands []sharding.Demand) (fetched binarywrite.Routes, err error) {
 	body := binarywrite.RoutesRequest{ClusterHash: d.session.hash, Demands: demands}.Encode()
 	err = d.post(d.client.cluster.selectNode(nil), call{path: binarywrite.RoutesPath, body: body}, func(encoded []byte) (err error) {
-		fetched, err = binarywrite.DecodeRoutes(encoded, len(demands), d.session.ShardCount)
+		fetched, err = binarywrite.DecodeRoutes(encoded, len(demands), sharding.MaxShardCount)
 		return err
 	})
 	refusal, isRefused := errors.AsType[*StatusError](err)

@@ -104,10 +104,10 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 	progress := progressbar.NewOptions(len(status.Shards), progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription("shards"),
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	return directory.Create(ctx, backup.Options{
-		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
+		ClusterID: status.ClusterID, ShardCount: len(status.ListActiveShards()), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
 		RequiresTokens: status.RequiresTokens, Format: status.FormatVersion,
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
-		HasCompleteOmissions: status.HasCompleteOmissions,
+		HasCompleteOmissions: status.HasCompleteOmissions, AddedShardCount: status.AddedShardCount - status.PendingShardCount,
 		RebuildDirectory: func(ctx context.Context) error {
 			return c.callAdmin(ctx, http.MethodPost, "/api/v1/directory/rebuild", directoryTimeout, new(json.RawMessage))
 		},
@@ -157,7 +157,7 @@ func listShardEpochs(status clusterstatus.Status, clusterID string) (epochs []ui
 	if status.ClusterID != clusterID {
 		return nil, fmt.Errorf("the status is that of cluster %q, expected %s", status.ClusterID, clusterID)
 	}
-	for _, shard := range status.Shards {
+	for _, shard := range status.ListActiveShards() {
 		if shard.Leader == "" {
 			return nil, fmt.Errorf("shard %d has no reachable leader", shard.ID)
 		}

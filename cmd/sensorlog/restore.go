@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/node"
 )
@@ -26,7 +27,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Shards != 0 && c.Shards != len(manifest.Shards) || c.ShardKey != "" && c.ShardKey != manifest.ShardKey {
+	if !slices.Contains([]int{0, len(manifest.Shards) - manifest.AddedShardCount, len(manifest.Shards)}, c.Shards) || c.ShardKey != "" && c.ShardKey != manifest.ShardKey {
 		return fmt.Errorf("backup %s has %d shards and shard key %q, which a restore cannot change; omit --shards and --shard-key",
 			manifest.Name, len(manifest.Shards), manifest.ShardKey)
 	}

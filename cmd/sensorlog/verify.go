@@ -34,7 +34,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, shard := range status.Shards {
+		for _, shard := range status.ListActiveShards() {
 			c.Shard = append(c.Shard, uint32(shard.ID))
 		}
 	}

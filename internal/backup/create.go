@@ -37,8 +37,9 @@ type Options struct {
 	LocalityKey    string
 	RequiresTokens bool
 	Format         topology.FormatVersion
-	// HasCompleteOmissions is that of Manifest.
+	// HasCompleteOmissions and AddedShardCount are those of Manifest.
 	HasCompleteOmissions bool
+	AddedShardCount      int
 	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
 	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
 	// IsUploadedByNodes says that OpenStream passes an Upload, so the files do not pass through this process.
@@ -50,7 +51,7 @@ type Options struct {
 	RebuildDirectory func(ctx context.Context) error
 	// FetchShardEpochs returns the present count of forced recoveries of each shard, as its leader's term states it.
 	FetchShardEpochs func(ctx context.Context) ([]uint32, error)
-	// OnShardDone is called concurrently, once per shard.
+	// OnShardDone is called concurrently, once per shard, and again if shards are added during the backup.
 	OnShardDone func()
 }
 
@@ -61,6 +62,7 @@ type Result struct {
 }
 
 // Create adds a backup. After an error or a crash there is no new backup or a complete one, and the next call reuses the copied files.
+// It includes the shards beyond options.ShardCount if a shard has logged a greater count.
 func (d Directory) Create(ctx context.Context, options Options) (Result, error) {
 	if bucket, isBucket := d.FS.(*s3.FS); isBucket {
 		var cancel context.CancelFunc
@@ -77,15 +79,12 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	manifest := &Manifest{
 		Version: selectVersion(options.Format), ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
 		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, RequiresTokens: options.RequiresTokens, Shards: make([]Shard, options.ShardCount),
-		HasCompleteOmissions: options.HasCompleteOmissions,
+		HasCompleteOmissions: options.HasCompleteOmissions, AddedShardCount: options.AddedShardCount,
 	}
 	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))
-	if err := d.syncEachShard(ctx, options.ShardCount, d.prepareDirectory); err != nil {
-		return Result{}, err
-	}
-	copiedBytes, err := d.copyShards(ctx, options, manifest.Shards)
+	copiedBytes, err := d.copyAllShards(ctx, options, manifest)
 	if err == nil {
-		err = d.syncEachShard(ctx, options.ShardCount, d.FS.SyncDirectory)
+		err = d.syncEachShard(ctx, len(manifest.Shards), d.FS.SyncDirectory)
 	}
 	if err == nil && options.IsUploadedByNodes { // The leader of an earlier release does not probe its files.
 		err = d.probeSegments(ctx, manifest)
@@ -122,6 +121,24 @@ func (d Directory) publishManifest(ctx context.Context, manifest *Manifest) erro
 		return errors.Join(err, d.FS.Remove(d.locateManifest(manifest.Name)))
 	}
 	return nil
+}
+
+// copyAllShards fills manifest.Shards, and extends it until it has every shard that any of them has logged.
+func (d Directory) copyAllShards(ctx context.Context, options Options, manifest *Manifest) (totalBytes int64, err error) {
+	for {
+		if err := d.syncEachShard(ctx, len(manifest.Shards), d.prepareDirectory); err != nil {
+			return 0, err
+		}
+		copiedBytes, err := d.copyShards(ctx, options, manifest.Shards)
+		totalBytes += copiedBytes
+		loggedCount := slices.MaxFunc(manifest.Shards, func(first, second Shard) int { return first.ShardCount - second.ShardCount }).ShardCount
+		if err != nil || loggedCount <= len(manifest.Shards) {
+			return totalBytes, err
+		}
+		manifest.Version = selectVersion(max(options.Format, topology.Format6))
+		manifest.AddedShardCount += loggedCount - len(manifest.Shards)
+		manifest.Shards = make([]Shard, loggedCount)
+	}
 }
 
 // copyShards fills shards with copies that agree on the last rebuild of the directory, unless areDestinationsKept. A rebuild between
@@ -168,7 +185,7 @@ func (o Options) areDestinationsKept(ctx context.Context, shards []Shard) bool {
 	}
 	for range maxAttemptCount {
 		if epochs, err := o.FetchShardEpochs(ctx); err == nil {
-			return slices.EqualFunc(shards, epochs, func(shard Shard, epoch uint32) bool { return *shard.KeptShardEpoch == epoch })
+			return slices.EqualFunc(shards, epochs[:min(len(epochs), len(shards))], func(shard Shard, epoch uint32) bool { return *shard.KeptShardEpoch == epoch })
 		}
 		select {
 		case <-time.After(o.RetryDelay):

@@ -77,11 +77,16 @@ type Shard struct {
 	// LacksRebuild means that the shard has no record of the rebuild that began DirectoryEpoch. No manifest has it set.
 	LacksRebuild bool `json:"lacks_rebuild,omitempty"`
 	// KeptShardEpoch is the shard's epoch, unless its forced recovery may have lost a rebuild. No manifest has it set.
-	KeptShardEpoch *uint32   `json:"kept_shard_epoch,omitempty"`
-	Segments       []Segment `json:"segments"`
+	KeptShardEpoch *uint32 `json:"kept_shard_epoch,omitempty"`
+	// ShardCount is the one that the shard has logged, or 0.
+	ShardCount int       `json:"shard_count,omitempty"`
+	Segments   []Segment `json:"segments"`
 }
 
 func (s Shard) validate() error {
+	if s.ShardCount > sharding.MaxShardCount {
+		return fmt.Errorf("the shard count is %d, expected at most %d", s.ShardCount, sharding.MaxShardCount)
+	}
 	var coveredIndex topology.LogIndex
 	for _, listed := range s.Segments {
 		if listed.First == 0 && coveredIndex == 0 && listed.SizeBytes > 0 {
@@ -109,6 +114,8 @@ type Manifest struct {
 	// RequiresTokens means that a restored cluster must not be open.
 	RequiresTokens bool    `json:"requires_tokens,omitempty"`
 	Shards         []Shard `json:"shards"`
+	// AddedShardCount is the number of the last Shards that get no hashed source. It needs format6ManifestVersion.
+	AddedShardCount int `json:"added_shard_count,omitempty"`
 
 	// Name is unique in the directory. Checksum identifies the contents.
 	Name     string `json:"-"`
@@ -162,6 +169,9 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	if m.Version != selectLegacyVersion(m.LocalityKey) && m.Version != manifestVersion && m.Version != format6ManifestVersion || len(m.Shards) == 0 {
 		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d, %d or %d",
 			m.Version, len(m.Shards), selectLegacyVersion(m.LocalityKey), manifestVersion, format6ManifestVersion)
+	}
+	if m.AddedShardCount < 0 || m.AddedShardCount >= len(m.Shards) {
+		return nil, fmt.Errorf("the manifest has %d shards, of which %d are added", len(m.Shards), m.AddedShardCount)
 	}
 	for id, shard := range m.Shards {
 		if err := shard.validate(); err != nil {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,8 +46,9 @@ type flowControl struct {
 	lowPriorityBytes atomic.Int64
 	batchDelay       time.Duration
 	writeWindow      *writeWindow
-	shards           []shardLoad  // By shard ID.
-	meanBodyBytes    atomic.Int64 // A moving average.
+	shards           atomic.Pointer[[]*shardLoad] // By shard ID. findShardLoad extends it.
+	shardsMutex      sync.Mutex                   // Serializes the changes of shards.
+	meanBodyBytes    atomic.Int64                 // A moving average.
 	// refusalPermits holds one element for each refusal that may be answered at once.
 	refusalPermits      chan struct{}
 	waitingRefusalCount atomic.Int64
@@ -58,20 +60,16 @@ type stallReporter interface{ LoadStalls() replica.Stalls }
 func newFlowControl(config Config) *flowControl {
 	f := &flowControl{
 		engine: config.Engine, queue: config.Queue, memory: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Writes),
-		writeWindow: newWriteWindow(config.Queue.CoreCount()), shards: make([]shardLoad, config.ShardCount),
-		batchDelay: config.BatchDelay, refusalPermits: make(chan struct{}, refusalBurstPerCore*config.Queue.CoreCount()),
+		writeWindow: newWriteWindow(config.Queue.CoreCount()),
+		batchDelay:  config.BatchDelay, refusalPermits: make(chan struct{}, refusalBurstPerCore*config.Queue.CoreCount()),
 	}
 	f.loadStalls = func() replica.Stalls { return replica.Stalls{} }
 	if reporter, isReporter := config.Engine.(stallReporter); isReporter {
 		f.loadStalls = reporter.LoadStalls
 	}
 	f.window = f.queue.NewResource(admission.Options{HasRoom: f.hasRoomInWindow, Lease: preparedLease, MaxDelay: maxQueueDelay, OverloadDelay: overloadQueueDelay})
-	for index := range f.shards {
-		f.shards[index].turn = f.queue.NewResource(admission.Options{
-			HasRoom: func(admission.Priority) bool { return f.hasRoomInShard(topology.ShardID(index)) },
-			Limit:   1, MaxDelay: maxQueueDelay, OverloadDelay: overloadQueueDelay,
-		})
-	}
+	f.shards.Store(new([]*shardLoad))
+	f.addShardLoads(config.ShardCount)
 	f.addRefusalPermits(cap(f.refusalPermits))
 	return f
 }
@@ -93,9 +91,9 @@ func (f *flowControl) hasRoomInWindow(priority admission.Priority) bool {
 	// engine's count would make room for the next request, and so admit the whole queue.
 	shareBytes := f.computeShardShare()
 	var chargedBytes, excessBytes int64
-	for index := range f.shards {
+	for index, load := range *f.shards.Load() {
 		if !stalls.Includes(topology.ShardID(index)) {
-			shardBytes := f.shards[index].pendingBytes.Load()
+			shardBytes := load.pendingBytes.Load()
 			chargedBytes += shardBytes
 			excessBytes += max(0, shardBytes-shareBytes)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -98,6 +99,9 @@ func (r *requestState) buildBinaryParts(body []byte, partLimitBytes int) error {
 			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d; send smaller batches",
 				len(part.Rows), part.Shard, partLimitBytes)
 		}
+		if err := r.writer.checkShard(part.Shard); err != nil {
+			return err
+		}
 		summary, err := r.validatePart(part)
 		if err != nil {
 			return newError(Invalid, "shard %d: %v", part.Shard, err)
@@ -129,11 +133,19 @@ func (r *requestState) buildBinaryParts(body []byte, partLimitBytes int) error {
 	return r.checkRoutes(decoded.Parts)
 }
 
-func (r *requestState) validatePart(part binarywrite.Part) (summary row.Summary, err error) {
-	config := &r.writer.config
-	if int64(part.Shard) >= int64(config.ShardCount) {
-		return summary, fmt.Errorf("the cluster has %d shards", config.ShardCount)
+// checkShard refuses a shard that the node does not know. The client may have learned of an added one from another node.
+func (w *Writer) checkShard(shard topology.ShardID) error {
+	switch shardCount := w.router.ShardCount(); {
+	case int64(shard) < int64(shardCount):
+		return nil
+	case w.layout.HasDirectory() && shard < sharding.MaxShardCount:
+		return newError(Rejected, "shard %d: this node knows only %d shards; nothing was stored, send the batch again", shard, shardCount)
+	default:
+		return newError(Invalid, "shard %d: the cluster has %d shards", shard, shardCount)
 	}
+}
+
+func (r *requestState) validatePart(part binarywrite.Part) (summary row.Summary, err error) {
 	summary, err = row.Validate(part.Rows)
 	if err != nil {
 		return summary, err
@@ -269,6 +281,12 @@ func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
 		}
 		for index, route := range reservedRoutes {
 			routes[index] = route
+		}
+		isAdded := func(route sharding.Route) bool {
+			return route.Shard != sharding.NoShard && int(route.Shard) >= w.layout.ShardCount
+		}
+		if !request.AcceptsAddedShards && slices.ContainsFunc(routes, isAdded) {
+			return newError(Rejected, "a turbine of the batch is on an added shard, which the Go client of release 0.5.0 cannot address; nothing was stored, upgrade the client")
 		}
 		encoded = binarywrite.Routes{Epoch: epoch, Routes: routes}.Encode()
 		return nil

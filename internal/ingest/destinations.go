@@ -36,6 +36,9 @@ type destinationState struct {
 
 // useDestination returns the index of the state of destination. The first call fixes the epoch of its rows.
 func (r *requestState) useDestination(destination sharding.Destination) destinationIndex {
+	if missingCount := int(destination.Shard) + 1 - len(r.destinationsByShard); missingCount > 0 { // The shard was added.
+		r.destinationsByShard = append(r.destinationsByShard, make([]destinationIndex, missingCount)...)
+	}
 	first := r.destinationsByShard[destination.Shard] - 1
 	for index := first; index != noDestination; index = r.destinations[index].next {
 		if r.destinations[index].Generation == destination.Generation {

@@ -23,13 +23,36 @@ type shardCharge struct {
 	sizeBytes int64
 }
 
+// findShardLoad also accepts a shard that was added after the start of the node.
+func (f *flowControl) findShardLoad(shard topology.ShardID) *shardLoad {
+	if int(shard) >= len(*f.shards.Load()) {
+		f.addShardLoads(int(shard) + 1)
+	}
+	return (*f.shards.Load())[shard]
+}
+
+// addShardLoads extends flowControl.shards to at least shardCount elements.
+func (f *flowControl) addShardLoads(shardCount int) {
+	f.shardsMutex.Lock()
+	defer f.shardsMutex.Unlock()
+	loads := *f.shards.Load()
+	for len(loads) < shardCount {
+		shard := topology.ShardID(len(loads))
+		loads = append(loads, &shardLoad{turn: f.queue.NewResource(admission.Options{
+			HasRoom: func(admission.Priority) bool { return f.hasRoomInShard(shard) },
+			Limit:   1, MaxDelay: maxQueueDelay, OverloadDelay: overloadQueueDelay,
+		})})
+	}
+	f.shards.Store(&loads)
+}
+
 func (f *flowControl) computeShardShare() int64 {
 	return f.writeWindow.sizeBytes.Load() / shardShareDivisor
 }
 
 // hasRoomInShard lets one request at a time try a stalled shard in any case, so that its recovery is noticed.
 func (f *flowControl) hasRoomInShard(shard topology.ShardID) bool {
-	pendingBytes := f.shards[shard].pendingBytes.Load()
+	pendingBytes := f.findShardLoad(shard).pendingBytes.Load()
 	if pendingBytes == 0 {
 		return true
 	}
@@ -42,7 +65,7 @@ func (r *requestState) waitForShards() error {
 	deadline := r.findStepDeadline()
 	for index := range r.parts {
 		shard, priority := r.parts[index].Shard, r.ticket.Priority
-		load := &r.flow.shards[shard]
+		load := r.flow.findShardLoad(shard)
 		if _, waiterCount := load.turn.CountSlots(priority); waiterCount == 0 && r.flow.hasRoomInShard(shard) {
 			continue
 		}
@@ -65,7 +88,7 @@ func (r *requestState) chargeShards() (hasStalledShard bool) {
 	r.hasBusyShard = false
 	for index := range r.parts {
 		charge := shardCharge{r.parts[index].Shard, int64(len(r.parts[index].Command))}
-		load := &r.flow.shards[charge.shard]
+		load := r.flow.findShardLoad(charge.shard)
 		if stalls.Includes(charge.shard) { // Each retry of the batch repeats its other parts too, so it counts whole.
 			charge.sizeBytes = sumCommandBytes(r.parts)
 			hasStalledShard = true
@@ -81,7 +104,7 @@ func (r *requestState) chargeShards() (hasStalledShard bool) {
 
 func (r *requestState) releaseShards() {
 	for _, charge := range r.shardCharges {
-		r.flow.shards[charge.shard].pendingBytes.Add(-charge.sizeBytes)
+		r.flow.findShardLoad(charge.shard).pendingBytes.Add(-charge.sizeBytes)
 	}
 	r.shardCharges = r.shardCharges[:0]
 }

@@ -154,6 +154,8 @@ type Request struct {
 	RefusesPartialWrite bool
 	// IsFromEarlierSpool means that a binary request has binarywrite.EarlierSpoolHeader.
 	IsFromEarlierSpool bool
+	// AcceptsAddedShards means that it has binarywrite.AddedShardsHeader.
+	AcceptsAddedShards bool
 }
 
 // WriteLines writes line protocol. It returns nil once every line is persisted on a majority.

@@ -61,9 +61,9 @@ func requireNoMemoryHeld(t testing.TB, writer *Writer) {
 	backfillCount, _ := flow.window.CountSlots(admission.Backfill)
 	coreCount, _ := flow.queue.Cores.CountSlots(admission.LiveWrite)
 	held := []int64{flow.memory.UsedBytes(memory.Writes), flow.lowPriorityBytes.Load(), int64(liveCount + backfillCount + coreCount), flow.window.LoadHeldBytes(admission.Backfill), 0}
-	for index := range flow.shards {
-		heldCount, waiterCount := flow.shards[index].turn.CountSlots(admission.LiveWrite)
-		held[4] += flow.shards[index].pendingBytes.Load() + int64(heldCount+waiterCount)
+	for _, load := range *flow.shards.Load() {
+		heldCount, waiterCount := load.turn.CountSlots(admission.LiveWrite)
+		held[4] += load.pendingBytes.Load() + int64(heldCount+waiterCount)
 	}
 	if slices.ContainsFunc(held, func(count int64) bool { return count != 0 }) {
 		t.Fatalf("an idle writer holds bytes, low-priority bytes, slots, backfill turns and shard load: %v", held)

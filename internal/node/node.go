@@ -23,6 +23,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/membership"
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
+	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 	"github.com/juniper-grid/sensorlog/internal/cluster/tiering"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -185,7 +186,7 @@ func (n *Node) Start(ctx context.Context) error {
 		ClusterID: clusterMap.ClusterID, Objects: objects,
 		ReadPlacement: n.Agent.Syncer.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
 		Node: id, Disk: n.disk, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
-		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.Member.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm,
+		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.Member.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm, PendingShards: clusterMap.ListPendingShards(),
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id), HasCompleteOmissions: clusterMap.HasCompleteOmissions,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, ScaleDown: config.ScaleDown, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,
@@ -200,24 +201,34 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Router, n.directoryServer = directory.Start(directory.Config{
 		Layout: clusterMap.Layout(), Node: id, RestoredClusterID: restoredClusterID,
 		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Memory: config.Memory, Logger: config.Logger,
+		PrepareShards: func(shards []topology.ShardID) error {
+			if !n.isStarted.Load() {
+				return rpc.ErrStarting
+			}
+			return n.Retention.PrepareShards(shards)
+		},
 	}, directory.NodeConfig{
 		Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, Nodes: listNodeIDs, Registerer: n.Registry,
 	})
+	n.Agent.Cache.Subscribe(func(current *clustermap.Map) { n.Router.ObserveShardCount(current.CountActiveShards()) })
 	n.Agent.AttachDirectory(n.directoryServer.IsFull)
 	n.Writer = ingest.NewWriter(ingest.Config{
-		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
+		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.Layout().ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[clustermap.RestoredFromRecordKey],
 		BatchDelay:     config.MaxBatchDelay,
 		RetentionFloor: func() int64 { return n.Retention.ReadingsFloor() },
 	})
 	n.Queries = query.NewService(query.Config{
 		Router: n.Router, Node: id, Engine: n.Engine, Transport: n.transport,
-		Placement:    findShardNodes,
-		IsMoveTarget: func(shard topology.ShardID) bool { return n.Agent.Map().Group(shard).Move.Add.Node() == id },
-		Queue:        queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(),
+		Placement: findShardNodes,
+		IsMoveTarget: func(shard topology.ShardID) bool {
+			group := n.Agent.Map().Group(shard)
+			return group != nil && group.Move.Add.Node() == id
+		},
+		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(),
 	})
 	n.Retention = retention.NewService(retention.Config{
-		Cluster: n.Agent.Records(), Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
+		Cluster: n.Agent.Records(), Engine: n.Engine, Queries: n.Queries, Shards: n.Router, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
 		Format: n.Agent.Format(), ReadUptime: wal.ReadUptime, FS: n.disk.FS(), ClockPath: filepath.Join(config.DataDirectory, "retention-clock"),
 	})
 	n.Agent.AttachRetention(n.Retention.GetProblem)

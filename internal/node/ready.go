@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
@@ -35,7 +36,12 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	if err := n.Agent.Cache.CheckStale(); err != nil {
 		return err
 	}
-	for _, status := range n.Engine.Status() {
+	statuses := n.Engine.Status()
+	pendingShards := n.Agent.Map().ListPendingShards() // This map has the shard of every new replica in statuses.
+	for _, status := range statuses {
+		if _, isPending := slices.BinarySearch(pendingShards, status.Shard); isPending {
+			continue
+		}
 		if status.HasDiverged {
 			return fmt.Errorf("the replica of shard %s has stopped; see sensorlog status", clustermap.FormatShard(status.Shard))
 		}
@@ -46,7 +52,7 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	probe := n.lastProbe.Load()
 	if clusterMap, now := n.Agent.Map(), time.Now(); probe == nil || !now.Before(probe.expiry) {
 		probe = &leaderProbe{expiry: now.Add(probeValidityPerNode * time.Duration(len(clusterMap.Nodes)-smallClusterSize))}
-		for shard := range topology.ShardID(clusterMap.ShardCount) {
+		for shard := range topology.ShardID(clusterMap.CountActiveShards()) {
 			probe.unconfirmedShards = append(probe.unconfirmedShards, shard)
 		}
 	}

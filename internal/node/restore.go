@@ -80,6 +80,7 @@ func (r *Restore) describeOrigin() membership.Origin {
 		Term:    backup.GetRestoredTerm(),
 
 		HasCompleteOmissions: r.Manifest.HasCompleteOmissions,
+		AddedShardCount:      r.Manifest.AddedShardCount,
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
@@ -337,7 +338,7 @@ func (r *directoryRun) countPlan(plan directory.ReadPlan) {
 	switch {
 	case len(plan.Shards) == 0:
 		r.counts["read of an unknown name"]++
-	case len(plan.Conditions) == 0:
+	case plan.CoversAllShards():
 		r.counts["read of all shards"]++
 	case r.findLeader(topology.MetadataShard) == nil:
 		r.counts["narrow read without the directory"]++
@@ -380,11 +381,13 @@ func (r *directoryRun) readShards(f *frontend, plan directory.ReadPlan, selector
 
 func (r *directoryRun) checkConditions(plan directory.ReadPlan, shard topology.ShardID, result *replica.ReadResult) *directory.Condition {
 	for _, condition := range plan.Conditions {
-		if condition.Shard != shard {
+		if !condition.AppliesTo(shard) {
 			continue
 		}
 		if failed, ok := condition.Check(result); !ok {
-			if failed.Epoch == condition.Epoch {
+			if plan.CoversAllShards() {
+				r.counts["shard count refuted"]++
+			} else if failed.Epoch == condition.Epoch {
 				r.counts["farm list refuted"]++
 			} else {
 				r.counts["epoch refuted"]++
@@ -474,7 +477,7 @@ func (r *directoryRun) finishWrites() {
 
 func (r *directoryRun) checkTurbinesHaveOneShard() {
 	shards := map[string]topology.ShardID{}
-	for _, shard := range r.config.ListShards() {
+	for _, shard := range sharding.ListShards(r.settings.shardCount) {
 		r.findLeader(shard).process.host.StartRead(&replica.Read{Shards: []topology.ShardID{shard}, Done: func(results []replica.ReadResult) {
 			defer results[0].Snapshot.Release()
 			for _, number := range r.listReadings(results[0].Snapshot, [][]*labels.Matcher{nil}) {

@@ -278,7 +278,7 @@ func (r *directoryRun) startCluster() {
 }
 
 func (r *directoryRun) listGroups() []topology.ShardID {
-	return append(r.config.ListShards(), topology.MetadataShard)
+	return append(sharding.ListShards(r.settings.shardCount), topology.MetadataShard)
 }
 
 // findFrontend returns the frontend of the node's process, or nil if the node is down.

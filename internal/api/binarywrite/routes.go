@@ -10,6 +10,10 @@ import (
 // RoutesPath answers POST of a RoutesRequest with Routes, in a cluster that has a directory.
 const RoutesPath = Path + "/routes"
 
+// AddedShardsHeader has the value "true" in the RoutesRequest of a client that accepts shards beyond Layout.ShardCount.
+// Any other client gets a temporary refusal instead of such a route.
+const AddedShardsHeader = "Sensorlog-Added-Shards"
+
 // RoutesRequest asks for the destinations of a batch's keys. New ones are assigned.
 type RoutesRequest struct {
 	ClusterHash uint64

@@ -157,6 +157,7 @@ func newBinaryHandler(answer func(*ingest.Request) ([]byte, error)) http.Handler
 		var results []byte
 		if err == nil {
 			parsed.IsFromEarlierSpool = request.Header.Get(binarywrite.EarlierSpoolHeader) == "true"
+			parsed.AcceptsAddedShards = request.Header.Get(binarywrite.AddedShardsHeader) == "true"
 			results, err = answer(parsed)
 		}
 		if err != nil {

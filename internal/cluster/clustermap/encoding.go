@@ -68,6 +68,9 @@ func (m *Map) Validate() error {
 	if m.ClusterID == "" || m.ShardCount < 1 || len(m.Groups) != m.ShardCount+1 {
 		return fmt.Errorf("cluster map has cluster ID %q, shard count %d and %d groups", m.ClusterID, m.ShardCount, len(m.Groups))
 	}
+	if m.PendingShardCount < 0 || m.PendingShardCount > m.AddedShardCount || m.AddedShardCount >= m.ShardCount {
+		return fmt.Errorf("cluster map has %d shards, of which %d are added and %d pending", m.ShardCount, m.AddedShardCount, m.PendingShardCount)
+	}
 	var previous topology.NodeID
 	for _, node := range m.Nodes {
 		if node.ID <= previous || node.ID >= m.NextNodeID {

@@ -14,7 +14,7 @@ import (
 )
 
 // MaxShardCount is the largest supported value of Map.ShardCount.
-const MaxShardCount = 16384
+const MaxShardCount = sharding.MaxShardCount
 
 // NodeState is the operator's intent for a node.
 type NodeState string
@@ -62,6 +62,10 @@ type Map struct {
 	Version    uint64 `json:"version"`
 	ShardCount int    `json:"shard_count"`
 	ShardKey   string `json:"shard_key"`
+	// AddedShardCount is the part of ShardCount that was added to a running cluster. It needs topology.Format6.
+	AddedShardCount int `json:"added_shard_count,omitempty"`
+	// PendingShardCount is the number of added shards, the last ones, that await their first leaders. They hold no data, and no request uses them.
+	PendingShardCount int `json:"pending_shard_count,omitempty"`
 	// LocalityKey is empty in a cluster that hashes the shard key.
 	LocalityKey string          `json:"locality_key,omitempty"`
 	NextNodeID  topology.NodeID `json:"next_node_id"`
@@ -88,7 +92,27 @@ type Map struct {
 
 // Layout returns the settings that select a source's shard.
 func (m *Map) Layout() sharding.Layout {
-	return sharding.Layout{ShardCount: m.ShardCount, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey}
+	return sharding.Layout{ShardCount: m.ShardCount - m.AddedShardCount, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey}
+}
+
+// CountActiveShards returns the number of data shards that are not pending.
+func (m *Map) CountActiveShards() int { return m.ShardCount - m.PendingShardCount }
+
+// ListPendingShards returns the shards that PendingShardCount counts, ascending.
+func (m *Map) ListPendingShards() (shards []topology.ShardID) {
+	for shard := m.CountActiveShards(); shard < m.ShardCount; shard++ {
+		shards = append(shards, topology.ShardID(shard))
+	}
+	return shards
+}
+
+// AddPendingShard appends a data shard with the members of group.
+func (m *Map) AddPendingShard(group Group) {
+	group.Shard, group.Version = topology.ShardID(m.ShardCount), m.Version
+	m.Groups = slices.Insert(m.Groups, m.ShardCount, group)
+	m.ShardCount++
+	m.AddedShardCount++
+	m.PendingShardCount++
 }
 
 // Node returns the node with the given ID, or nil.
@@ -128,9 +152,12 @@ func (m *Map) Group(shard topology.ShardID) *Group {
 	return nil
 }
 
-// ShardNodes returns the nodes that hold a shard, the preferred leader first.
+// ShardNodes returns the nodes that hold a shard, the preferred leader first. It returns nil for a shard that a later map has added.
 func (m *Map) ShardNodes(shard topology.ShardID) []topology.NodeID {
 	group := m.Group(shard)
+	if group == nil {
+		return nil
+	}
 	members := group.Members()
 	if members[0] == group.Move.Remove {
 		// Leadership must not drift back to a replica that is leaving.
@@ -190,9 +217,12 @@ func (m *Map) ListNodeIDs() []topology.NodeID {
 	return ids
 }
 
-// IsFounder reports whether the node is a founder of any group.
+// IsFounder reports whether the node is a founder of any group but an added one.
 func (m *Map) IsFounder(id topology.NodeID) bool {
-	return slices.ContainsFunc(m.Groups, func(group Group) bool { return slices.Contains(group.Founders, id) })
+	return slices.ContainsFunc(m.Groups, func(group Group) bool {
+		isAdded := group.Shard != topology.MetadataShard && int(group.Shard) >= m.Layout().ShardCount
+		return !isAdded && slices.Contains(group.Founders, id)
+	})
 }
 
 func (m *Map) CountGroups(matches func(*Group) bool) int {

@@ -67,6 +67,7 @@ func Build(observed *observation.Snapshot) Status {
 	m := observed.Map
 	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey, FormatVersion: m.FormatVersion}
 	status.HasCompleteOmissions = m.HasCompleteOmissions
+	status.AddedShardCount, status.PendingShardCount = m.AddedShardCount, m.PendingShardCount
 	replicaCounts := map[string]int{}
 	leaderCounts := map[string]int{}
 	explainWait := placement.NewWaitExplainer(observed)

@@ -33,6 +33,13 @@ type Problem struct {
 // ListGroups returns the data shards followed by the metadata group.
 func (s Status) ListGroups() []ShardStatus { return append(slices.Clip(s.Shards), s.Metadata) }
 
+// ListActiveShards returns the data shards that are not pending.
+func (s Status) ListActiveShards() []ShardStatus { return s.Shards[:len(s.Shards)-s.PendingShardCount] }
+
+func (s Status) isPending(shard ShardStatus) bool {
+	return s.PendingShardCount > 0 && shard.ID != topology.MetadataShard && int(shard.ID) >= len(s.ListActiveShards())
+}
+
 // CountLeaders returns the number of data shards that have a leader.
 func (s Status) CountLeaders() int {
 	count := 0
@@ -132,6 +139,12 @@ func (s Status) FindProblems() []Problem {
 	}
 	hasSeveralZones := slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Zone != s.Nodes[0].Zone })
 	for _, shard := range s.ListGroups() {
+		if s.isPending(shard) {
+			problems.add(observation.SeverityWarning, "Added shards that are not in use yet", clustermap.FormatShard(shard.ID),
+				"Wait: they start once each has a leader, whose first election needs all of the shard's nodes. "+
+					"If one of those is gone for good, run `sensorlog node force-recovery`; these shards hold no data.")
+			continue
+		}
 		problems.addShardProblems(shard, s.Nodes)
 		if hasSeveralZones {
 			problems.addSharedZone(shard, zones)
@@ -181,7 +194,7 @@ func (list *problemList) addWaitingRecoveries(s Status) {
 	var refused problemList
 	for _, shard := range s.ListGroups() {
 		for _, replica := range shard.Replicas {
-			if !replica.isWaiting(s, shard) {
+			if !replica.isWaiting(s, shard) || s.isPending(shard) {
 				continue
 			}
 			awaited := "the nodes of the metadata group"

@@ -18,6 +18,9 @@ type Status struct {
 	Nodes       []NodeStatus  `json:"nodes"`
 	Shards      []ShardStatus `json:"shards"`
 	Metadata    ShardStatus   `json:"metadata"`
+	// AddedShardCount and PendingShardCount are those of the map. They count the last elements of Shards.
+	AddedShardCount   int `json:"added_shard_count,omitempty"`
+	PendingShardCount int `json:"pending_shard_count,omitempty"`
 	// FormatVersion is the cluster's.
 	FormatVersion topology.FormatVersion `json:"format_version"`
 	// RequiresTokens is set by the HTTP handler.

@@ -135,7 +135,7 @@ func (r *Runner) handleUpdate(ctx context.Context, request mapupdate.Request) (m
 		return mapupdate.Reply{}, ErrNotController
 	}
 	var observed *observation.Snapshot
-	if request.SetState != nil {
+	if request.NeedsObservation() {
 		observed = observation.Collect(ctx, r.local.Endpoint, r.cache.Map(), r.cache.Map().ListNodeIDs())
 	}
 	// A request that changes nothing is written too: only a commit proves that this controller's map is current.
@@ -144,7 +144,7 @@ func (r *Runner) handleUpdate(ctx context.Context, request mapupdate.Request) (m
 	if err != nil && !isConflict {
 		return mapupdate.Reply{}, err
 	}
-	if cmp.Or(request.Join, request.Relocate, request.SetState) != nil {
+	if cmp.Or(request.Join, request.Relocate, request.SetState) != nil || request.AddShards != nil {
 		rpc.Notify(c.reconcileDue)
 	}
 	return mapupdate.Reply{Map: r.cache.Map().Encoded(), IsRecordConflict: isConflict}, nil

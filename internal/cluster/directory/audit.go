@@ -45,7 +45,7 @@ type auditPasses struct {
 	firstDone chan struct{}
 }
 
-// Run audits the table whenever this node leads the metadata group, until ctx ends. A lookup does that too,
+// Run audits the table, and extends it to added shards, whenever this node leads the metadata group, until ctx ends. A lookup audits too,
 // but a shard may have failed by the time of the first one.
 func (s *Server) Run(ctx context.Context) {
 	environment := s.config.Environment
@@ -56,6 +56,7 @@ func (s *Server) Run(ctx context.Context) {
 		if leader, err := s.confirmLeader(environment.Now().Add(lookupTimeout)); err == nil {
 			s.advanceAudit(leader)
 			s.logVoters(leader)
+			s.useAddedShards(leader)
 		}
 	}
 }
@@ -80,7 +81,7 @@ func (s *Server) advanceAudit(leader *leaderState) *audit {
 	a := leader.audit
 	if a == nil {
 		a = &audit{
-			isAudited: make([]bool, s.config.ShardCount), unauditedNodes: s.router.listLeaderCallers(),
+			isAudited: make([]bool, s.router.ShardCount()), unauditedNodes: s.router.listLeaderCallers(),
 			waitDeadline: s.config.Environment.Now().Add(auditTimeout),
 		}
 		leader.audit = a
@@ -121,7 +122,7 @@ func (s *Server) auditShards(leader *leaderState, a *audit) {
 	s.mutex.Lock()
 	wasAudited := slices.Clone(a.isAudited)
 	s.mutex.Unlock()
-	s.config.runConcurrently(s.config.ShardCount, func(shard int) {
+	s.config.runConcurrently(len(wasAudited), func(shard int) {
 		if !wasAudited[shard] {
 			s.auditAnyReplica(leader, a, topology.ShardID(shard))
 		}
@@ -232,6 +233,9 @@ func (s *Server) auditShard(leader *leaderState, a *audit, shard topology.ShardI
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	a.isAudited[shard] = true
+	// The table may have been lost together with the addition of shards.
+	s.router.ObserveShardCount(found.shardCount)
+	a.isAudited = append(a.isAudited, make([]bool, max(0, found.shardCount-len(a.isAudited)))...)
 	t := leader.table
 	// A replica that has not applied the table's rebuild may still have what that has freed.
 	if found.rebuiltEpoch != t.epoch || t.begunEpoch > t.epoch {

@@ -208,7 +208,7 @@ func (c *caller) exchangeLookup(request *lookupRequest, nodes []topology.NodeID,
 	if err != nil {
 		return nil, err
 	}
-	return decodeLookupReply(encoded, request, r.config.ShardCount)
+	return decodeLookupReply(encoded, request, r.config.findShardLimit())
 }
 
 // backOff delays the next call after one that began at startTime has failed, and may choose another relay for it.

@@ -60,6 +60,8 @@ type Config struct {
 	MaxDirectNodes int
 	// RestoredClusterID is that of store.SharedOptions. Unless it is empty, the cluster's shards were never empty.
 	RestoredClusterID string
+	// PrepareShards, unless nil, gives added shards the cluster's settings before the directory assigns a turbine to them.
+	PrepareShards func(shards []topology.ShardID) error
 	// EntryLimit bounds the number of turbines plus the lengths of all farms' lists. Zero means DefaultEntryLimit.
 	EntryLimit int
 	// GroupSize is the number of turbines of one farm that are placed together. Zero means DefaultGroupSize.
@@ -94,10 +96,10 @@ func (c *Config) runConcurrently(count int, visit func(index int)) {
 	}
 }
 
-// forEachShard calls visit for each shard, concurrently, and returns the error of the least shard that has one.
-func (c *Config) forEachShard(visit func(shard topology.ShardID) error) error {
-	failures := make([]error, c.ShardCount)
-	c.runConcurrently(c.ShardCount, func(shard int) { failures[shard] = visit(topology.ShardID(shard)) })
+// forEachShard calls visit for each shard below shardCount, concurrently, and returns the error of the least shard that has one.
+func (c *Config) forEachShard(shardCount int, visit func(shard topology.ShardID) error) error {
+	failures := make([]error, shardCount)
+	c.runConcurrently(shardCount, func(shard int) { failures[shard] = visit(topology.ShardID(shard)) })
 	for _, err := range failures {
 		if err != nil {
 			return err

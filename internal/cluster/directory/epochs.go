@@ -11,10 +11,12 @@ import (
 type epochTable struct {
 	directoryEpoch *atomic.Uint32
 	shardEpochs    []atomic.Uint32
+	// shardLimit exceeds every shard whose epoch is above zero.
+	shardLimit *atomic.Uint32
 }
 
-func newEpochTable(shardCount int) epochTable {
-	return epochTable{directoryEpoch: new(atomic.Uint32), shardEpochs: make([]atomic.Uint32, shardCount)}
+func newEpochTable() epochTable {
+	return epochTable{directoryEpoch: new(atomic.Uint32), shardEpochs: make([]atomic.Uint32, sharding.MaxShardCount), shardLimit: new(atomic.Uint32)}
 }
 
 func raiseValue(target *atomic.Uint32, value uint32) {
@@ -29,6 +31,7 @@ func (t epochTable) observeDirectoryEpoch(epoch sharding.DirectoryEpoch) {
 
 func (t epochTable) observeEpoch(shard topology.ShardID, epoch sharding.Epoch) {
 	t.observeDirectoryEpoch(sharding.DirectoryEpochOf(epoch))
+	raiseValue(t.shardLimit, uint32(shard)+1)
 	raiseValue(&t.shardEpochs[shard], sharding.ShardEpochOf(epoch))
 }
 
@@ -49,7 +52,7 @@ func (t epochTable) loadEpoch(shard topology.ShardID) sharding.Epoch {
 
 // listShardEpochs returns the shard epochs above zero, ascending by shard.
 func (t epochTable) listShardEpochs() (known []shardEpoch) {
-	for shard := range t.shardEpochs {
+	for shard := range t.shardLimit.Load() {
 		if epoch := t.shardEpochs[shard].Load(); epoch != 0 {
 			known = append(known, shardEpoch{topology.ShardID(shard), epoch})
 		}

@@ -29,6 +29,8 @@ type inventory struct {
 	hasUnlistedDrops bool
 	// isChecked means that the shard has the markerChecked of its shard epoch.
 	isChecked bool
+	// shardCount is the logged one, or 0.
+	shardCount int
 }
 
 // isListed reports whether the rebuild that began the shard's directory epoch has recorded the shard's turbines.
@@ -101,6 +103,7 @@ func (s *Server) answerInventory(shard topology.ShardID, deadline time.Time) ([]
 	if epoch := snapshot.FindDirectoryEpoch(0); epoch != sharding.DirectoryEpochOf(found.epoch) {
 		return nil, fmt.Errorf("the directory epoch rose to %d while the catalog was read", epoch)
 	}
+	found.shardCount = snapshot.FindShardCount()
 	return found.encode(), nil
 }
 
@@ -140,7 +143,7 @@ func (v *inventory) encode() []byte {
 	for _, mark := range v.marks {
 		encoded = wire.AppendUvarints(binary.LittleEndian.AppendUint64(encoded, uint64(mark.farm)), uint64(mark.shardCount))
 	}
-	return wire.AppendBool(wire.AppendBool(encoded, v.hasUnlistedDrops), v.isChecked)
+	return wire.AppendUvarints(wire.AppendBool(wire.AppendBool(encoded, v.hasUnlistedDrops), v.isChecked), uint64(v.shardCount))
 }
 
 func decodeInventory(encoded []byte) (*inventory, error) {
@@ -153,6 +156,7 @@ func decodeInventory(encoded []byte) (*inventory, error) {
 		v.marks = append(v.marks, farmMark{farm: sharding.NameHash(decoder.Uint64()), shardCount: int(decoder.Uvarint())})
 	}
 	v.hasUnlistedDrops, v.isChecked = decoder.Bool(), decoder.Bool()
+	v.shardCount = decodeShardCount(&decoder)
 	return v, decoder.Err()
 }
 

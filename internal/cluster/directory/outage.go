@@ -99,18 +99,19 @@ func (r *Router) hasScanned(lookupErr error) bool {
 
 // scanShards caches the routes and lists that the reachable shards prove.
 func (r *Router) scanShards() {
-	inventories := make([]*inventory, r.config.ShardCount)
+	var inventories []*inventory
 	startEpoch := r.DirectoryEpoch()
-	// The second pass is for the shards that an interrupted rebuild has not reached. Only the others reveal its epoch.
+	// The second pass is for the shards that an interrupted rebuild has not reached, and for added ones. Only the others reveal those.
 	for range 2 {
+		inventories = append(inventories, make([]*inventory, r.ShardCount()-len(inventories))...)
 		// A shard without a reachable replica cannot be written or read either, so its error does not matter.
-		_ = r.config.forEachShard(func(shard topology.ShardID) error {
+		_ = r.config.forEachShard(len(inventories), func(shard topology.ShardID) error {
 			if found := inventories[shard]; found == nil || sharding.DirectoryEpochOf(found.epoch) < r.DirectoryEpoch() {
 				inventories[shard] = r.scanShard(shard)
 			}
 			return nil
 		})
-		if r.DirectoryEpoch() == startEpoch {
+		if r.DirectoryEpoch() == startEpoch && r.ShardCount() == len(inventories) {
 			break
 		}
 	}
@@ -147,6 +148,7 @@ func (r *Router) scanShard(shard topology.ShardID) *inventory {
 // storeInventory caches the routes of a shard's sources. Each source was written after its shard was on its farm's list.
 func (r *Router) storeInventory(shard topology.ShardID, found *inventory) {
 	r.ObserveEpoch(shard, found.epoch)
+	r.ObserveShardCount(found.shardCount)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, entry := range found.entries {

@@ -29,15 +29,38 @@ const (
 type Condition struct {
 	Shard topology.ShardID
 	Epoch sharding.Epoch
-	// Farm, if not zero, has Shard as its first shard, and at most ShardCount shards.
+	// Farm, if not zero, has Shard as its first shard, and at most ShardCount shards. With everyShard, the cluster has at most that many.
 	Farm       sharding.NameHash
 	ShardCount int
+}
+
+// everyShard is the Shard of the Condition that each shard checks for a read of all shards. Release 0.5.0 ignores it.
+const everyShard = sharding.NoShard
+
+// AppliesTo reports whether the snapshot of shard must confirm c.
+func (c Condition) AppliesTo(shard topology.ShardID) bool {
+	return c.Shard == shard || c.Shard == everyShard
 }
 
 // ReadPlan lists the shards that may hold a series that some selectors match.
 type ReadPlan struct {
 	Shards     []topology.ShardID // Ascending.
 	Conditions []Condition
+}
+
+// CoversAllShards reports whether p is a result of PlanAllShards.
+func (p ReadPlan) CoversAllShards() bool {
+	return len(p.Conditions) == 1 && p.Conditions[0].Shard == everyShard
+}
+
+// PlanAllShards returns the plan that suits any selector.
+func (r *Router) PlanAllShards() ReadPlan {
+	shardCount := r.ShardCount()
+	plan := ReadPlan{Shards: sharding.ListShards(shardCount)}
+	if r.config.HasDirectory() {
+		plan.Conditions = []Condition{{Shard: everyShard, ShardCount: shardCount}}
+	}
+	return plan
 }
 
 // PlanRead returns the shards for a read. If a Condition fails, the caller passes it to DiscardCondition and plans again.
@@ -60,22 +83,23 @@ func (r *Router) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (R
 		return r.resolve(request, isLinearizable, r.config.Environment.Now().Add(timeout))
 	})
 	if err != nil && (!r.hasRelays() || r.hasScanned(err)) {
-		return ReadPlan{Shards: r.config.ListShards()}, nil
+		return r.PlanAllShards(), nil
 	}
 	return plan, err
 }
 
-// ListCurrentShards returns shards that hold every matching reading that was acknowledged before the call. It uses no cache.
+// ListCurrentShards returns shards that hold every matching reading that was acknowledged before the call. It uses no cache
+// except ShardCount, so the caller must state that to the shards.
 func (r *Router) ListCurrentShards(selectors [][]*labels.Matcher) []topology.ShardID {
 	plan, err := r.planSelectors(selectors, func(request *lookupRequest) (*lookupReply, error) {
 		// No marker is checked afterwards, so a table that may lack a farm's shards must not answer.
 		for index := range request.farms {
-			request.farms[index].minShardCount = r.config.ShardCount
+			request.farms[index].minShardCount = sharding.MaxShardCount
 		}
 		return r.leaderCaller.fetchReply(request, r.config.Environment.Now().Add(planTimeout))
 	})
 	if err != nil {
-		return r.config.ListShards()
+		return r.ListShards()
 	}
 	return plan.Shards
 }
@@ -85,7 +109,7 @@ func (r *Router) planSelectors(selectors [][]*labels.Matcher, resolve func(*look
 	turbines, farms, isNarrow := findNames(selectors, layout)
 	switch {
 	case !isNarrow:
-		plan.Shards = layout.ListShards()
+		return r.PlanAllShards(), nil
 	case !layout.HasDirectory():
 		for _, name := range turbines {
 			plan.Shards = append(plan.Shards, row.ShardOfValue(name, layout.ShardCount))
@@ -183,9 +207,13 @@ func splitAlternatives(matcher *labels.Matcher) []string {
 	return literals
 }
 
-// Check reports whether a successful read of c.Shard confirms c. If not, it returns c with the shard's epoch.
+// Check reports whether a successful read of c.Shard confirms c. If not, it returns c with the shard's epoch, or its shard count.
 func (c Condition) Check(result *replica.ReadResult) (failed Condition, ok bool) {
 	failed = c
+	if c.Shard == everyShard {
+		failed.ShardCount = result.Snapshot.FindShardCount()
+		return failed, failed.ShardCount <= c.ShardCount
+	}
 	failed.Epoch = sharding.JoinEpochs(result.Snapshot.FindDirectoryEpoch(sharding.DirectoryEpochOf(c.Epoch)), consensus.EpochOf(result.Term))
 	if failed.Epoch != c.Epoch {
 		return failed, false
@@ -196,7 +224,10 @@ func (c Condition) Check(result *replica.ReadResult) (failed Condition, ok bool)
 
 // DiscardCondition removes from the cache what led to a result of Condition.Check.
 func (r *Router) DiscardCondition(failed Condition) {
-	if int64(failed.Shard) >= int64(r.config.ShardCount) {
+	if failed.Shard == everyShard {
+		r.ObserveShardCount(failed.ShardCount)
+	}
+	if int64(failed.Shard) >= int64(r.config.findShardLimit()) {
 		return
 	}
 	r.ObserveEpoch(failed.Shard, failed.Epoch)

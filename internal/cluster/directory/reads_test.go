@@ -111,7 +111,7 @@ func (c *fakeCluster) listInventory(shard topology.ShardID) *inventory {
 // requirePlan plans a read of a turbine, which must visit its shard alone, or all shards if it has none.
 func (c *fakeCluster) requirePlan(t *testing.T, node topology.NodeID, turbineIndex int) {
 	t.Helper()
-	expected := c.layout.ListShards()
+	expected := sharding.ListShards(c.layout.ShardCount)
 	if known, found := c.table.turbines[hashTurbine(turbineIndex)]; found {
 		expected = []topology.ShardID{known.Shard}
 	}

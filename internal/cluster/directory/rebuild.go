@@ -54,7 +54,7 @@ func (s *Server) checkAvailableLocked(leader *leaderState) error {
 // checkShardsLocked starts a rebuild if a shard of recovered has lost the last one. Turbines that are assigned to it later
 // have a generation that only the table knows, so a restore would not recognize the retries of their batches.
 func (s *Server) checkShardsLocked(leader *leaderState, recovered []shardEpoch) {
-	epoch := leader.table.epoch
+	epoch, shardCount := leader.table.epoch, len(leader.table.loads)
 	if leader.isChecking || slices.Equal(recovered, leader.checkedShards) || s.config.Environment.Now().Before(leader.nextCheckTime) {
 		return
 	}
@@ -62,7 +62,7 @@ func (s *Server) checkShardsLocked(leader *leaderState, recovered []shardEpoch) 
 	s.config.Environment.Go(func() {
 		isChecked, hasLostRebuild := true, false
 		for _, known := range recovered {
-			err := s.checkShard(known, epoch)
+			err := s.checkShard(known, epoch, shardCount)
 			isChecked = isChecked && err == nil
 			hasLostRebuild = hasLostRebuild || errors.Is(err, errLostRebuild)
 		}
@@ -82,7 +82,7 @@ var errLostRebuild = errors.New("the shard has lost the last rebuild")
 
 // checkShard records on shard that it has the rebuild of epoch, or returns errLostRebuild. The table was
 // confirmed after recovered.epoch had begun, so that recovery cannot have lost a later rebuild.
-func (s *Server) checkShard(recovered shardEpoch, epoch sharding.DirectoryEpoch) error {
+func (s *Server) checkShard(recovered shardEpoch, epoch sharding.DirectoryEpoch, shardCount int) error {
 	found, err := s.fetchLeaderInventory(recovered.shard, 0)
 	switch {
 	case err != nil:
@@ -92,8 +92,9 @@ func (s *Server) checkShard(recovered shardEpoch, epoch sharding.DirectoryEpoch)
 	case found.isChecked:
 		return nil
 	}
-	marker := encodeCheckedMarker(recovered.epoch, s.config.RestoredClusterID)
-	parts := []replica.Part{{Shard: recovered.shard, Command: store.EncodeMarkers(sharding.JoinEpochs(epoch, recovered.epoch), marker)}}
+	// The recovery may have lost the shard count too.
+	markers := append(s.listCountMarkers(shardCount), encodeCheckedMarker(recovered.epoch, s.config.RestoredClusterID))
+	parts := []replica.Part{{Shard: recovered.shard, Command: store.EncodeMarkers(sharding.JoinEpochs(epoch, recovered.epoch), markers...)}}
 	return s.router.writeParts(parts, s.config.Environment.Now().Add(rebuildAttemptTimeout))
 }
 
@@ -117,6 +118,8 @@ type Summary struct {
 	// EntryCount is what EntryLimit bounds.
 	EntryCount int `json:"entry_count"`
 	EntryLimit int `json:"entry_limit"`
+	// ShardCount is the number of shards to which the directory assigns turbines.
+	ShardCount int `json:"shard_count"`
 }
 
 // answerSummary describes the directory, after a rebuild if the request asks for one.
@@ -135,7 +138,7 @@ func (s *Server) answerSummary(isRebuildRequested bool, deadline time.Time) ([]b
 	t := leader.table
 	limit := cmp.Or(s.config.EntryLimit, DefaultEntryLimit)
 	summary := wire.AppendUvarints(nil, uint64(t.epoch), uint64(len(t.turbines)-t.deletedCount), uint64(len(t.farms)), uint64(t.countEntries(limit)), uint64(limit))
-	return summary, s.checkAvailableLocked(leader)
+	return wire.AppendUvarints(summary, uint64(len(t.loads))), s.checkAvailableLocked(leader)
 }
 
 // IsFull reports whether the directory refuses new turbines, if this node has loaded it as the leader of term.
@@ -168,7 +171,7 @@ func (s *Server) runRebuild(leader *leaderState) error {
 // rebuildTable replaces the table with one of the turbines that the shards have stored, deleted ones included.
 func (s *Server) rebuildTable(leader *leaderState) error {
 	// No epoch is raised unless every shard has a leader, since known turbines are then still written.
-	err := s.config.forEachShard(func(shard topology.ShardID) error {
+	err := s.config.forEachShard(s.router.ShardCount(), func(shard topology.ShardID) error {
 		_, err := s.fetchLeaderInventory(shard, 0)
 		return err
 	})
@@ -179,16 +182,20 @@ func (s *Server) rebuildTable(leader *leaderState) error {
 	if err != nil {
 		return err
 	}
-	assigned := make([][]sharding.NameHash, s.config.ShardCount)
+	shardCount := s.router.ShardCount() // From here on, previous gets no further shards.
+	if err := s.prepareShards(len(previous.loads), shardCount); err != nil {
+		return err
+	}
+	assigned := make([][]sharding.NameHash, shardCount)
 	if previous.metadataEpoch == consensus.EpochOf(leader.term) { // Otherwise a lost rebuild may have reassigned them.
 		for _, name := range slices.Sorted(maps.Keys(previous.turbines)) {
 			shard := previous.turbines[name].Shard
 			assigned[shard] = append(assigned[shard], name)
 		}
 	}
-	inventories := make([]*inventory, s.config.ShardCount)
-	err = s.config.forEachShard(func(shard topology.ShardID) (err error) {
-		inventories[shard], err = s.listShard(shard, epoch, previous, assigned[shard])
+	inventories := make([]*inventory, shardCount)
+	err = s.config.forEachShard(shardCount, func(shard topology.ShardID) (err error) {
+		inventories[shard], err = s.listShard(shard, shardCount, epoch, previous, assigned[shard])
 		return err
 	})
 	if err != nil {
@@ -196,6 +203,9 @@ func (s *Server) rebuildTable(leader *leaderState) error {
 	}
 	rebuilt := newTable(s.config.ShardCount)
 	rebuilt.addRecord(record{kind: recordBegin, epoch: uint32(epoch), number: consensus.EpochOf(leader.term)})
+	if shardCount > s.config.ShardCount {
+		rebuilt.addRecord(record{kind: recordShardCount, number: uint32(shardCount)})
+	}
 	// The records may need several log entries. A later leader that finds only some of them rebuilds again.
 	rebuilt.addRecord(record{kind: recordRebuild, epoch: uint32(epoch) + 1})
 	// A shard that has lost a rebuild in a forced recovery may list a deleted turbine that has series elsewhere.
@@ -247,6 +257,7 @@ func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.
 			return err
 		}
 		s.epochs.observeEpoch(shard, found.epoch)
+		s.router.ObserveShardCount(found.shardCount)
 		if actual := sharding.DirectoryEpochOf(found.epoch); actual < minEpoch {
 			return fmt.Errorf("shard %d is in directory epoch %d, expected %d", shard, actual, minEpoch)
 		}
@@ -257,9 +268,9 @@ func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.
 
 // listShard raises the shard's epoch, after which no write with an earlier assignment can add a turbine to it.
 // It then reads the shard's turbines, and records on the shard that they are kept. assigned lists those of previous.
-func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous *table, assigned []sharding.NameHash) (*inventory, error) {
+func (s *Server) listShard(shard topology.ShardID, shardCount int, epoch sharding.DirectoryEpoch, previous *table, assigned []sharding.NameHash) (*inventory, error) {
 	err := s.retryUntilTimeout(func(deadline time.Time) error {
-		command := store.EncodeMarkers(sharding.JoinEpochs(epoch, s.epochs.loadEpoch(shard)))
+		command := store.EncodeMarkers(sharding.JoinEpochs(epoch, s.epochs.loadEpoch(shard)), s.listCountMarkers(shardCount)...)
 		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
 	})
 	if err != nil {
@@ -272,13 +283,16 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	if sharding.DirectoryEpochOf(found.epoch) != epoch {
 		return nil, fmt.Errorf("another node has begun a rebuild on shard %d", shard)
 	}
+	if found.shardCount > shardCount {
+		return nil, fmt.Errorf("shard %d has logged %d shards, and the rebuild covers %d", shard, found.shardCount, shardCount)
+	}
 	// A scan may have cached a route in this epoch whose farm the inventory no longer shows. The next rebuild invalidates it.
 	if found.hasUnlistedDrops {
 		return nil, fmt.Errorf("a deletion on shard %d has overlapped the rebuild", shard)
 	}
 	if found.rebuiltEpoch <= previous.epoch {
 		// Half of the exempt entries remain for deleted turbines, which cannot be dropped.
-		found.addRowlessTurbines(assigned, previous, cmp.Or(s.config.EntryLimit, DefaultEntryLimit)/2/s.config.ShardCount)
+		found.addRowlessTurbines(assigned, previous, cmp.Or(s.config.EntryLimit, DefaultEntryLimit)/2/shardCount)
 	}
 	var kept []keptTurbine
 	for index := range found.entries {

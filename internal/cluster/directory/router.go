@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
@@ -27,6 +28,7 @@ const (
 type Router struct {
 	config                    Config
 	epochs                    epochTable
+	shardCount                atomic.Uint32
 	leaderCaller, relayCaller caller
 
 	mutex sync.RWMutex
@@ -51,10 +53,11 @@ type cachedList struct {
 // NewRouter returns a Router. It starts no goroutines.
 func NewRouter(config Config) *Router {
 	r := &Router{
-		config: config, epochs: newEpochTable(config.ShardCount),
+		config: config, epochs: newEpochTable(),
 		routes: map[sharding.Key]sharding.Route{}, lists: map[sharding.NameHash]cachedList{},
 	}
 	r.charge = config.Memory.NewReservation(memory.Routes)
+	r.ObserveShardCount(config.ShardCount)
 	r.leaderCaller.router = r
 	r.relayCaller.router = r
 	r.relayCaller.usesRelay = true
@@ -324,6 +327,7 @@ func (r *Router) Summarize(rebuild bool) (Summary, error) {
 			return Summary{
 				Epoch: sharding.DirectoryEpoch(decoder.Uvarint()), TurbineCount: int(decoder.Uvarint()), FarmCount: int(decoder.Uvarint()),
 				EntryCount: int(decoder.Uvarint()), EntryLimit: int(decoder.Uvarint()),
+				ShardCount: max(decodeShardCount(&decoder), r.config.ShardCount),
 			}, decoder.Err()
 		}
 		if !environment.Now().Before(retryDeadline) {

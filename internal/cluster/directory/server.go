@@ -84,7 +84,7 @@ func (s *Server) answerCall(request []byte) ([]byte, error) {
 		if kind == callRelayedLookup {
 			lookUp = s.router.relayLookup
 		}
-		lookup := decodeLookupRequest(&decoder, s.config.ShardCount)
+		lookup := decodeLookupRequest(&decoder, s.config.findShardLimit())
 		if decoder.Err() != nil {
 			break
 		}
@@ -94,7 +94,7 @@ func (s *Server) answerCall(request []byte) ([]byte, error) {
 		}
 		return reply.encode(), nil
 	case callInventory:
-		shard := decodeShard(&decoder, s.config.ShardCount)
+		shard := decodeShard(&decoder, s.config.findShardLimit())
 		if decoder.Err() == nil {
 			return s.answerInventory(shard, deadline)
 		}
@@ -134,6 +134,7 @@ func (s *Server) confirmLeader(deadline time.Time) (*leaderState, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.router.ObserveShardCount(len(loaded.loads))
 	leader = &leaderState{term: result.Term, table: loaded, nextTimestamp: nextTimestamp, commitMutex: make(chan struct{}, 1)}
 	leader.voters, leader.isTrusted = result.VoterLineages, loaded.hasIntactMajority(result.VoterLineages)
 	s.mutex.Lock()

@@ -12,7 +12,7 @@ import (
 func (s *Server) dropSupersededMarkers() {
 	command, err := store.EncodeDeletion([]string{`{label="a",label="b"}`}, segment.NoTime)
 	if err == nil {
-		parts := make([]replica.Part, s.config.ShardCount)
+		parts := make([]replica.Part, s.router.ShardCount())
 		for shard := range parts {
 			parts[shard] = replica.Part{Shard: topology.ShardID(shard), Command: command}
 		}

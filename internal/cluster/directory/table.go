@@ -90,6 +90,8 @@ const (
 	// recordVoter says that the table was complete while the metadata group's voter key.Farm had the lineage key.Turbine.
 	// epoch is that voter's index, and number the count of voters. It needs topology.Format6.
 	recordVoter
+	// recordShardCount says that all of number shards have logged that count, so that any of them may be assigned. It needs topology.Format6.
+	recordShardCount
 )
 
 type record struct {
@@ -133,7 +135,8 @@ func (t *table) replayRecords(encoded []byte) error {
 	for decoder := wire.NewDecoder(encoded); decoder.Len() > 0; {
 		r := decodeRecord(&decoder)
 		needsFarm := r.kind == recordGroup || r.kind == recordMarked || r.kind == recordTurbine && r.key.Farm != 0
-		if decoder.Err() != nil || r.kind > recordVoter || int64(r.shard) >= int64(len(t.loads)) || needsFarm && t.farms[r.key.Farm] == nil {
+		isCountInvalid := r.kind == recordShardCount && r.number > sharding.MaxShardCount
+		if decoder.Err() != nil || r.kind > recordShardCount || isCountInvalid || int64(r.shard) >= int64(len(t.loads)) || needsFarm && t.farms[r.key.Farm] == nil {
 			return fmt.Errorf("%w: directory record %+v", wire.ErrMalformed, r)
 		}
 		t.applyRecord(r)
@@ -170,6 +173,8 @@ func (t *table) applyRecord(r record) {
 	case recordVoter:
 		voter := consensus.Lineage{Replica: topology.ReplicaID(r.key.Farm), Number: uint64(r.key.Turbine)}
 		t.voters, t.voterCount = append(t.voters[:min(int(r.epoch), len(t.voters))], voter), int(r.number)
+	case recordShardCount:
+		t.loads = append(t.loads, make([]uint64, max(0, int(r.number)-len(t.loads)))...)
 	case recordGroup:
 		owner.groupShard = r.shard
 		owner.groupWeight = 0

@@ -40,6 +40,9 @@ func (s *Syncer) ReadPlacement(ctx context.Context, isForMetadata bool) (replica
 	current := s.cache.Map()
 	return func(shard topology.ShardID) consensus.Placement {
 		group := current.Group(shard)
+		if group == nil {
+			return consensus.Placement{}
+		}
 		replicas := slices.DeleteFunc(slices.Clone(group.Members()), func(id topology.ReplicaID) bool { return id == group.Move.Remove })
 		return consensus.Placement{Replicas: replicas, Epoch: group.Epoch}
 	}, nil

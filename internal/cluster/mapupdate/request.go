@@ -23,7 +23,8 @@ type Request struct {
 	Relocate   *clustermap.Node `json:"relocate,omitempty"`
 	SetState   *clustermap.Node `json:"set_state,omitempty"`
 	SwapRecord *RecordSwap      `json:"swap_record,omitempty"`
-	// Admin is nil unless an operator has requested SetState or SwapRecord.
+	AddShards  *ShardAddition   `json:"add_shards,omitempty"`
+	// Admin is nil unless an operator has requested SetState, SwapRecord or AddShards.
 	Admin *adminChange `json:"admin,omitempty"`
 }
 
@@ -96,7 +97,12 @@ func setNodeState(next *clustermap.Map, observed *observation.Snapshot, name str
 	return nil
 }
 
-// Apply makes the change in next. observed must describe all nodes if SetState is set, and may be nil otherwise.
+// NeedsObservation reports whether Apply uses the nodes' reports.
+func (request Request) NeedsObservation() bool {
+	return request.SetState != nil || request.AddShards != nil
+}
+
+// Apply makes the change in next. observed must describe all nodes if NeedsObservation is true, and may be nil otherwise.
 func (request Request) Apply(next *clustermap.Map, observed *observation.Snapshot) error {
 	switch err := request.Admin.appendToLog(next); {
 	case errors.Is(err, errAlreadyApplied):
@@ -110,6 +116,8 @@ func (request Request) Apply(next *clustermap.Map, observed *observation.Snapsho
 		}
 	case request.SetState != nil:
 		return setNodeState(next, observed, request.SetState.Name, request.SetState.State)
+	case request.AddShards != nil:
+		return request.AddShards.apply(next, observed)
 	case request.SwapRecord != nil:
 		return swapRecord(next, *request.SwapRecord)
 	}

@@ -163,6 +163,7 @@ func (m *Member) buildFirstMap(answers []*mapsync.HandshakeReply) (*clustermap.M
 	})
 	first := placement.BuildFirstMap(rand.Text(), founders, cmp.Or(shardCount, DefaultShardCount), cmp.Or(shardKey, DefaultShardKey))
 	first.RestoredBackup = m.config.Origin.Backup
+	first.AddedShardCount = m.config.Origin.AddedShardCount
 	first.Records = m.config.Origin.Records
 	first.FormatVersion = format
 	first.RestoredTerm = m.config.Origin.Term

@@ -46,8 +46,9 @@ type Origin struct {
 	Backup  string            // Identifies the backup.
 	Records map[string]string // The records of the first map.
 	Term    topology.Term     // Of the restored entries.
-	// HasCompleteOmissions is that of the backed-up cluster's Map.
+	// HasCompleteOmissions and AddedShardCount are those of the backed-up cluster's Map.
 	HasCompleteOmissions bool
+	AddedShardCount      int
 }
 
 // Member gives the local node its identity in a cluster, and keeps its entry in the map current.
@@ -124,8 +125,8 @@ func (m *Member) WaitReason() string {
 func (m *Member) SetWaitReason(reason string) { m.waitReason.Store(&reason) }
 
 func (m *Member) checkSettings(clusterMap *clustermap.Map) error {
-	if count := m.config.ShardCount; count != 0 && count != clusterMap.ShardCount {
-		return rpc.Refusef("--shards is %d, but cluster %s was created with %d", count, clusterMap.ClusterID, clusterMap.ShardCount)
+	if count := m.config.ShardCount; count != 0 && count != clusterMap.Layout().ShardCount && count != clusterMap.ShardCount {
+		return rpc.Refusef("--shards is %d, but cluster %s was created with %d", count, clusterMap.ClusterID, clusterMap.Layout().ShardCount)
 	}
 	if key := m.config.ShardKey; key != "" && key != clusterMap.ShardKey {
 		return rpc.Refusef("--shard-key is %q, but cluster %s was created with %q", key, clusterMap.ClusterID, clusterMap.ShardKey)

@@ -103,7 +103,9 @@ func (a *Agent) Format() *topology.ClusterFormat { return a.Local.Transport.Form
 
 // Attach connects the node's replicas to the agent.
 func (a *Agent) Attach(replicas *engine.Engine) {
-	a.Cache.Subscribe(func(current *clustermap.Map) { replicas.SetPlacement(current.Placement()) })
+	a.Cache.Subscribe(func(current *clustermap.Map) {
+		replicas.SetShards(current.Placement(), current.FoundingReplicas(a.NodeID()), current.ListPendingShards())
+	})
 	a.Local.SetEngine(replicas)
 }
 

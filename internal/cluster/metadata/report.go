@@ -57,6 +57,7 @@ func (a *Agent) handleReport(context.Context, struct{}) (*observation.NodeReport
 	describeDisk(report, engine.DiskStatus(), err, a.Cache.IsSaveStalled())
 	for _, status := range engine.Status() {
 		report.Replicas = append(report.Replicas, observation.NewReplicaReport(status))
+		report.LoggedShardCount = max(report.LoggedShardCount, status.Store.ShardCount)
 		if status.Shard == topology.MetadataShard && status.IsLeader {
 			a.reportDirectory(report, status.Term)
 			a.reportRetention(report)

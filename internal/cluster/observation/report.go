@@ -37,6 +37,8 @@ type NodeReport struct {
 	RetentionProblem RetentionProblem `json:"retention_problem,omitzero"`
 	// RouteEpochs are those of the leaders that the node has heard of, or the one reserved for the metadata group.
 	RouteEpochs replica.Epochs `json:"route_epochs,omitzero"`
+	// LoggedShardCount is the greatest store.Stats.ShardCount of the replicas.
+	LoggedShardCount int `json:"logged_shard_count,omitempty"`
 	// CoreCount is zero from a version that does not report it.
 	CoreCount int `json:"core_count,omitempty"`
 	// ProcessID differs after each start of the node. It is empty from release 0.5.0.

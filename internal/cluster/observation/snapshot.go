@@ -60,8 +60,9 @@ func (s *Snapshot) FindReplica(shard topology.ShardID, id topology.ReplicaID) *R
 // FindLeader returns the report of the leader with the greatest term, or nil.
 func (s *Snapshot) FindLeader(shard topology.ShardID) *ReplicaReport {
 	var leader *ReplicaReport
+	group := s.Map.Group(shard) // A node's map may have more shards.
 	for _, report := range s.Replicas[shard] {
-		if report.IsLeader && consensus.EpochOf(report.Term) >= s.Map.Group(shard).Epoch && (leader == nil || report.Term > leader.Term) {
+		if report.IsLeader && (group == nil || consensus.EpochOf(report.Term) >= group.Epoch) && (leader == nil || report.Term > leader.Term) {
 			leader = report
 		}
 	}
@@ -129,4 +130,25 @@ func (s *Snapshot) FindControllerReport() *NodeReport {
 // ListReportedMembers returns the members of group that have reported.
 func (s *Snapshot) ListReportedMembers(group *clustermap.Group) []topology.ReplicaID {
 	return slices.DeleteFunc(slices.Clone(group.Members()), func(id topology.ReplicaID) bool { return s.FindReplica(group.Shard, id) == nil })
+}
+
+// FindLoggedShardCount returns the greatest shard count in the log of any reported replica, or 0.
+func (s *Snapshot) FindLoggedShardCount() (shardCount int) {
+	for _, report := range s.Reports {
+		if report != nil {
+			shardCount = max(shardCount, report.LoggedShardCount)
+		}
+	}
+	return shardCount
+}
+
+// CountKnownShards returns the least shard count that covers every reported replica and every logged count.
+func (s *Snapshot) CountKnownShards() int {
+	shardCount := s.FindLoggedShardCount()
+	for shard := range s.Replicas {
+		if shard < clustermap.MaxShardCount {
+			shardCount = max(shardCount, int(shard)+1)
+		}
+	}
+	return shardCount
 }

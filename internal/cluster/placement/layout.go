@@ -2,9 +2,11 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
@@ -21,10 +23,12 @@ type layout struct {
 	nodes       []*nodeLoad // Ascending by ID.
 	nodesByID   map[topology.NodeID]*nodeLoad
 	activeCount int
+	// zoneLeaderCounts counts the leaders that foundGroup has chosen.
+	zoneLeaderCounts map[string]int
 }
 
 func newLayout(nodes []clustermap.Node) *layout {
-	l := &layout{nodesByID: make(map[topology.NodeID]*nodeLoad, len(nodes))}
+	l := &layout{nodesByID: make(map[topology.NodeID]*nodeLoad, len(nodes)), zoneLeaderCounts: map[string]int{}}
 	indexes := map[string]int{}
 	intern := func(key string) int {
 		if _, found := indexes[key]; !found {
@@ -101,31 +105,51 @@ func BuildFirstMap(clusterID string, founders []clustermap.Node, shardCount int,
 		m.AddNode(founder)
 	}
 	l := newLayout(m.Nodes)
-	zoneLeaderCounts := map[string]int{}
 	for index := range shardCount + 1 {
-		group := clustermap.Group{Shard: topology.ShardID(index), Version: m.Version}
+		shard := topology.ShardID(index)
 		if index == shardCount {
-			group.Shard = topology.MetadataShard
+			shard = topology.MetadataShard
 		}
-		var hosts []*nodeLoad
-		for range min(l.expectedSize(group.Shard), len(founders)) {
-			hosts = append(hosts, chooseNode(l.nodes, hosts, replicaDemand{weight: 1}))
-		}
-		leader := hosts[0]
-		for _, host := range hosts {
-			host.replicaLoad++
-			// Without the second criterion, one zone leads every shard when each node holds one replica.
-			if cmp.Or(cmp.Compare(host.leaderLoad, leader.leaderLoad), zoneLeaderCounts[host.Zone]-zoneLeaderCounts[leader.Zone]) < 0 {
-				leader = host
-			}
-			group.Founders = append(group.Founders, host.ID)
-			group.Replicas = append(group.Replicas, topology.NewReplicaID(host.ID, 0))
-		}
-		leader.leaderLoad++
-		zoneLeaderCounts[leader.Zone]++
-		group.Replicas = clustermap.PreferLeader(group.Replicas, topology.NewReplicaID(leader.ID, 0))
+		group := l.foundGroup(l.nodes, l.expectedSize(shard))
+		group.Shard, group.Version = shard, m.Version
 		m.Groups = append(m.Groups, group)
 	}
 	m.Encode()
 	return m
+}
+
+// foundGroup returns a group with up to size founders among candidates, and adds it to their loads.
+func (l *layout) foundGroup(candidates []*nodeLoad, size int) (group clustermap.Group) {
+	var hosts []*nodeLoad
+	for range min(size, len(candidates)) {
+		hosts = append(hosts, chooseNode(candidates, hosts, replicaDemand{weight: 1}))
+	}
+	leader := hosts[0]
+	for _, host := range hosts {
+		host.replicaLoad++
+		// Without the second criterion, one zone leads every shard when each node holds one replica.
+		if cmp.Or(cmp.Compare(host.leaderLoad, leader.leaderLoad), l.zoneLeaderCounts[host.Zone]-l.zoneLeaderCounts[leader.Zone]) < 0 {
+			leader = host
+		}
+		group.Founders = append(group.Founders, host.ID)
+		group.Replicas = append(group.Replicas, topology.NewReplicaID(host.ID, 0))
+	}
+	leader.leaderLoad++
+	l.zoneLeaderCounts[leader.Zone]++
+	group.Replicas = clustermap.PreferLeader(group.Replicas, topology.NewReplicaID(leader.ID, 0))
+	return group
+}
+
+// PlaceAddedShards appends count pending shards to next. Their first election needs every founder, so those are active nodes
+// that have reported a working disk. It returns an error, and leaves next unchanged, if there are too few of them.
+func PlaceAddedShards(next *clustermap.Map, observed *observation.Snapshot, count int) error {
+	p := newPlanner(&observation.Snapshot{Map: next, Reports: observed.Reports, Replicas: observed.Replicas}, Constraints{})
+	candidates := slices.DeleteFunc(p.targets, func(node *nodeLoad) bool { return observed.HasDiskFailure(node.ID) || !node.disk.canHold(0) })
+	if size := min(clustermap.ReplicationFactor, len(next.Nodes)); len(candidates) < size {
+		return fmt.Errorf("%d active nodes are reachable and have a working disk with free space, and a new shard needs %d", len(candidates), size)
+	}
+	for range count {
+		next.AddPendingShard(p.foundGroup(candidates, clustermap.ReplicationFactor))
+	}
+	return nil
 }

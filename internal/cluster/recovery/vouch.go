@@ -71,7 +71,11 @@ func (c *Coordinator) applyVouch(ctx context.Context, result *VouchResult) error
 	failures := make([]error, len(result.replicas))
 	rpc.ForEachConcurrently(result.replicas, func(index int, replica observation.ReplicaReport) {
 		request := replicaops.Request{Operation: replicaops.Vouch, Replica: replica.ID, ProcessID: result.ProcessID}
-		_, failures[index] = c.replicas.Send(ctx, replica.ID.Node(), c.cache.Map().Group(replica.Shard), request)
+		if group := c.cache.Map().Group(replica.Shard); group != nil {
+			_, failures[index] = c.replicas.Send(ctx, replica.ID.Node(), group, request)
+		} else {
+			failures[index] = fmt.Errorf("this node's cluster map lacks the added shard %d; repeat the command", replica.Shard)
+		}
 	})
 	result.Applied = true
 	return errors.Join(failures...)

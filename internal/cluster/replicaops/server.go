@@ -43,10 +43,7 @@ func (s *server) handleReplica(ctx context.Context, request Request) (reply Repl
 	if engine == nil {
 		return reply, rpc.ErrStarting
 	}
-	if s.cache.Map().Group(shard) == nil {
-		return reply, rpc.Refusef("shard %d does not exist", shard)
-	}
-	if s.cache.Map().Group(shard).Version < request.GroupVersion {
+	if group := s.cache.Map().Group(shard); group == nil || group.Version < request.GroupVersion {
 		s.syncer.FetchFromNode(ctx, request.Caller)
 	}
 	if slices.Contains([]Operation{Inspect, Create, Drop}, request.Operation) {
@@ -54,6 +51,9 @@ func (s *server) handleReplica(ctx context.Context, request Request) (reply Repl
 		defer s.replicaMutex.Unlock()
 	}
 	group := s.cache.Map().Group(shard)
+	if group == nil {
+		return reply, rpc.Refusef("shard %d does not exist", shard)
+	}
 	if group.Version != request.GroupVersion {
 		return reply, fmt.Errorf("group has version %d, and the request %d", group.Version, request.GroupVersion)
 	}
@@ -120,7 +120,7 @@ func (s *server) changeMembership(ctx context.Context, group *clustermap.Group, 
 			return err
 		}
 		rpc.Sleep(ctx, replica.TickInterval)
-		if ctx.Err() != nil || s.cache.Map().Group(group.Shard).Version != group.Version {
+		if current := s.cache.Map().Group(group.Shard); ctx.Err() != nil || current == nil || current.Version != group.Version {
 			return err
 		}
 	}

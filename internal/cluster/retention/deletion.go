@@ -113,12 +113,13 @@ func (s *Service) applyDeletion(deletion Deletion, nonce *Nonce) (isRepeated boo
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}
+	shardCount := s.config.Shards.ShardCount()
 	shards := nonce.addShards(s.config.Queries.ListCurrentShards(request))
 	var failed []replica.Part
 	if nonce == nil {
 		failed = s.writeParts(buildParts(shards, command), writeTimeout)
 	} else {
-		failed, isRepeated = s.writeWithNonce(shards, command, nonce)
+		failed, isRepeated = s.writeWithNonce(shards, shardCount, command, nonce)
 	}
 	err = describeFailures(failed, len(shards))
 	if err != nil && !slices.ContainsFunc(failed, func(part replica.Part) bool { return part.Reason != replica.StaleNonceReason }) {

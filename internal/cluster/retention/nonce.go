@@ -109,25 +109,39 @@ func (s *Service) IssueNonce(deletion Deletion, previous *Nonce) (*Nonce, error)
 		nonce.deletionID = previous.deletionID
 		maps.Copy(nonce.shards, previous.shards)
 	}
-	parts := buildParts(nonce.addShards(s.config.Queries.ListCurrentShards(request)), replica.EncodeNonceRequest())
+	for { // A leader may report added shards.
+		shardCount := s.config.Shards.ShardCount()
+		if err := s.requestNonces(nonce, nonce.addShards(s.config.Queries.ListCurrentShards(request))); err != nil {
+			return nil, err
+		}
+		if s.config.Shards.ShardCount() == shardCount {
+			return nonce, nil
+		}
+	}
+}
+
+// requestNonces renews or adds the entries of shards in nonce.
+func (s *Service) requestNonces(nonce *Nonce, shards []topology.ShardID) error {
+	parts := buildParts(shards, replica.EncodeNonceRequest())
 	failed := s.writeParts(parts, nonceTimeout)
 	if len(failed) > 0 && len(failed) == len(parts) {
-		return nil, fmt.Errorf("nothing was changed: %w", describeFailures(failed, len(parts)))
+		return fmt.Errorf("nothing was changed: %w", describeFailures(failed, len(parts)))
 	}
 	for _, part := range parts {
 		shardNonce := nonce.shards[part.Shard]
 		if part.Outcome == replica.Committed {
 			decoder := wire.NewDecoder(part.Resolution)
 			shardNonce = shardNonce.Renew(replica.DecodeDeletionNonce(&decoder))
+			s.config.Shards.ObserveShardCount(shardNonce.ShardCount)
 		}
 		nonce.shards[part.Shard] = shardNonce
 	}
-	return nonce, nil
+	return nil
 }
 
 // writeWithNonce proposes the deletion command to shards, and returns the parts that are not known to be committed.
-// isRepeated is that of Delete.
-func (s *Service) writeWithNonce(shards []topology.ShardID, command []byte, nonce *Nonce) (failed []replica.Part, isRepeated bool) {
+// shards were chosen among shardCount. isRepeated is that of Delete.
+func (s *Service) writeWithNonce(shards []topology.ShardID, shardCount int, command []byte, nonce *Nonce) (failed []replica.Part, isRepeated bool) {
 	var parts, skipped []replica.Part
 	for _, shard := range shards {
 		switch shardNonce, isListed := nonce.shards[shard]; {
@@ -136,6 +150,7 @@ func (s *Service) writeWithNonce(shards []topology.ShardID, command []byte, nonc
 		case shardNonce.Term == 0:
 			skipped = append(skipped, replica.Part{Shard: shard, Reason: "no leader has issued a nonce"})
 		default:
+			shardNonce.ShardCount = shardCount
 			parts = append(parts, replica.Part{Shard: shard, Command: replica.EncodeDeletionWithNonce(nonce.deletionID, shardNonce, command)})
 		}
 	}

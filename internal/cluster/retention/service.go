@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
@@ -45,11 +46,18 @@ type Engine interface {
 	Write(parts []replica.Part, deadline time.Time, isBackfill bool)
 }
 
+// ShardCounter knows how many shards the cluster has; see directory.Router.
+type ShardCounter interface {
+	ShardCount() int
+	ObserveShardCount(shardCount int)
+}
+
 // Config configures a Service.
 type Config struct {
 	Cluster   Cluster
 	Engine    Engine
 	Queries   *query.Service
+	Shards    ShardCounter
 	ReadClock ClockReader
 	Format    *topology.ClusterFormat
 	Logger    *slog.Logger
@@ -149,7 +157,7 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	} else if err != nil || next.Floors == defaultSettings.Floors && !next.HasDirections {
 		return status, err
 	}
-	if err := s.writeSettings(s.listShards(), next); err != nil {
+	if err := s.writeSettings(sharding.ListShards(s.config.Cluster.Map().ShardCount), next); err != nil {
 		status.Warning = fmt.Sprintf("%v; they apply the settings once they have a leader", err)
 	} else if err := next.checkEpoch(s.config.Cluster.Map().Epoch()); err != nil {
 		status.Warning = err.Error()
@@ -319,12 +327,14 @@ func (s *Service) writeSettings(shards []topology.ShardID, current settings) err
 	return s.writeCommand(shards, store.EncodeRetention(current.Floors.Readings, current.Floors.Rollups))
 }
 
-func (s *Service) listShards() []topology.ShardID {
-	shards := make([]topology.ShardID, s.config.Cluster.Map().ShardCount)
-	for index := range shards {
-		shards[index] = topology.ShardID(index)
+// PrepareShards returns nil once shards have logged the floors and the directions that were committed before the call.
+func (s *Service) PrepareShards(shards []topology.ShardID) error {
+	ctx, cancel := context.WithTimeout(context.Background(), writeTimeout)
+	defer cancel()
+	if _, err := s.config.Cluster.ReadMap(ctx, mapsync.Linearizable); err != nil {
+		return err
 	}
-	return shards
+	return s.writeSettings(shards, *s.current.Load())
 }
 
 // writeCommand returns nil once every shard has committed command.

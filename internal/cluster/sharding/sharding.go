@@ -12,8 +12,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
+// MaxShardCount is the greatest number of data shards in a cluster.
+const MaxShardCount = 16384
+
 // Layout holds the settings that are fixed when a cluster is created.
 type Layout struct {
+	// ShardCount is the modulus of hashed sources. It excludes added shards, which only the directory assigns.
 	ShardCount int    `json:"shard_count"`
 	ShardKey   string `json:"shard_key"`
 	// LocalityKey is empty in a cluster that hashes the shard key and has no directory.
@@ -23,9 +27,9 @@ type Layout struct {
 // HasDirectory reports whether a directory assigns the values of the shard key.
 func (l Layout) HasDirectory() bool { return l.LocalityKey != "" }
 
-// ListShards returns every data shard, ascending.
-func (l Layout) ListShards() []topology.ShardID {
-	shards := make([]topology.ShardID, l.ShardCount)
+// ListShards returns the first shardCount data shards, ascending.
+func ListShards(shardCount int) []topology.ShardID {
+	shards := make([]topology.ShardID, shardCount)
 	for index := range shards {
 		shards[index] = topology.ShardID(index)
 	}

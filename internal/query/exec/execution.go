@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -223,12 +222,14 @@ func (e *execution) startHelpers(ctx context.Context, workerBytes int64) {
 // checkConditions returns the conditions of assigned that results refute.
 func checkConditions(assigned plan.Assignment, results []replica.ReadResult) (refuted []directory.Condition) {
 	for _, condition := range assigned.Conditions {
-		index := slices.Index(assigned.Shards, condition.Shard)
-		if index < 0 || results[index].Err != nil {
-			continue
-		}
-		if failed, ok := condition.Check(&results[index]); !ok {
-			refuted = append(refuted, failed)
+		for index, shard := range assigned.Shards {
+			if !condition.AppliesTo(shard) || results[index].Err != nil {
+				continue
+			}
+			if failed, ok := condition.Check(&results[index]); !ok {
+				refuted = append(refuted, failed)
+				break
+			}
 		}
 	}
 	return refuted

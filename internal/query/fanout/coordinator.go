@@ -115,8 +115,8 @@ func (d *Dispatcher) coordinate(ctx context.Context, p *plan.Plan, visited direc
 	case first.Confirmed != nil:
 		c.streams <- struct{}{}
 		(&stream{coordinator: c, attempt: first, node: d.Config.Node}).run()
-	// Relays would only copy raw readings, and they check no conditions.
-	case first.Linearizable && len(first.Conditions) == 0 && p.Operation != plan.OperationReadings && !p.AvoidsRelays:
+	// Relays would only copy raw readings, and a refuted condition costs their whole branch, which is too often for those of turbines and farms.
+	case first.Linearizable && (len(first.Conditions) == 0 || visited.CoversAllShards()) && p.Operation != plan.OperationReadings && !p.AvoidsRelays:
 		c.dispatchThroughTree(first)
 	default:
 		c.dispatch(first)

@@ -55,6 +55,7 @@ type Transport interface {
 type Router interface {
 	Layout() sharding.Layout
 	PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (directory.ReadPlan, error)
+	PlanAllShards() directory.ReadPlan
 	DiscardCondition(failed directory.Condition)
 	ListCurrentShards(selectors [][]*labels.Matcher) []topology.ShardID
 }

@@ -34,7 +34,11 @@ func (d *Dispatcher) VisitShards(ctx context.Context, p *plan.Plan, decoder *pag
 			return err
 		}
 	}
-	return d.coordinate(ctx, p, directory.ReadPlan{Shards: d.Config.Router.Layout().ListShards()}, decoder, finish)
+	for { // Only a greater shard count refutes this plan.
+		if err := d.coordinate(ctx, p, d.Config.Router.PlanAllShards(), decoder, finish); !errors.Is(err, errOutdatedPlan) {
+			return err
+		}
+	}
 }
 
 // maxLookupDuration exceeds the time for which Router.PlanRead, which cannot be canceled, waits for the directory.

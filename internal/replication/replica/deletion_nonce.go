@@ -37,16 +37,18 @@ type DeletionNonce struct {
 	ExpiryTime time.Duration
 	// SearchAfter was committed before any copy of the deletion could be appended.
 	SearchAfter topology.LogIndex
+	// ShardCount is the logged count at the issue. The sender of a deletion replaces it with the count from which it has chosen the shards.
+	ShardCount int
 }
 
 // Append appends the input of DecodeDeletionNonce to dst.
 func (n DeletionNonce) Append(dst []byte) []byte {
-	return wire.AppendUvarints(dst, uint64(n.Term), uint64(n.ExpiryTime), uint64(n.SearchAfter))
+	return wire.AppendUvarints(dst, uint64(n.Term), uint64(n.ExpiryTime), uint64(n.SearchAfter), uint64(n.ShardCount))
 }
 
 // DecodeDeletionNonce reverses DeletionNonce.Append.
 func DecodeDeletionNonce(decoder *wire.Decoder) DeletionNonce {
-	return DeletionNonce{topology.Term(decoder.Uvarint()), time.Duration(decoder.Uvarint()), topology.LogIndex(decoder.Uvarint())}
+	return DeletionNonce{topology.Term(decoder.Uvarint()), time.Duration(decoder.Uvarint()), topology.LogIndex(decoder.Uvarint()), int(decoder.Uvarint())}
 }
 
 // Renew returns issued, extended so that the leader also recognizes a copy of the deletion that was appended with n.
@@ -91,7 +93,7 @@ func (h *proposalHandler) handleNonceCommand(g *group, p *proposal) {
 	}
 	decoder := wire.NewDecoder(p.data[RequestIDBytes:])
 	if decoder.Byte() == commandNonceRequest {
-		h.answer(g, p, Committed, DeletionNonce{g.term, h.options.ReadClock() + NonceLifetime, g.core.Applied()}.Append(nil))
+		h.answer(g, p, Committed, DeletionNonce{g.term, h.options.ReadClock() + NonceLifetime, g.core.Applied(), g.store.FindShardCount()}.Append(nil))
 		return
 	}
 	deletionID := decoder.Uint64()
@@ -127,7 +129,7 @@ func (h *proposalHandler) filterNonce(g *group, p *proposal) bool {
 			return true
 		}
 	}
-	isStale := p.nonce.Term != g.term || h.options.ReadClock() >= p.nonce.ExpiryTime
+	isStale := p.nonce.Term != g.term || h.options.ReadClock() >= p.nonce.ExpiryTime || p.nonce.ShardCount < g.store.FindShardCount()
 	if isStale {
 		h.answer(g, p, Invalid, []byte(StaleNonceReason))
 	}

@@ -44,8 +44,10 @@ type HostOptions struct {
 	// FoundingReplicas lists the founding voters of each group in which this node
 	// is still a founding member. A replica that is absent on disk is created as recovering.
 	FoundingReplicas map[topology.ShardID][]topology.NodeID
-	// IsFoundingOver means that the node's replicas may have run before, on this disk or another. One without state has then lost data.
+	// IsFoundingOver means that the node's replicas may have run before, on this disk or another. One without state
+	// has then lost data, unless it belongs to one of PendingShards: the added shards, ascending, that have never held any.
 	IsFoundingOver bool
+	PendingShards  []topology.ShardID
 	RestoredTerm   topology.Term // See consensus.Config.
 
 	CatchUp CatchUp
@@ -204,6 +206,14 @@ func (h *Host) Advance() {
 func (h *Host) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
 	h.options.Placement = placement
 	h.router.SetPlacement(placement)
+}
+
+// SetShards is SetPlacement for a cluster whose shard count may change. It creates the founding replicas of the shards
+// that the previous placement lacked. The arguments are those of HostOptions.
+func (h *Host) SetShards(placement, foundingReplicas map[topology.ShardID][]topology.NodeID, pendingShards []topology.ShardID) {
+	h.options.PendingShards = pendingShards
+	h.lifecycle.addFoundingReplicas(foundingReplicas)
+	h.SetPlacement(placement)
 }
 
 // Counters returns the Host's totals.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -20,6 +21,9 @@ type lifecycle struct {
 	droppedGroups []*group
 	// createRetryTick delays the recreation of replicas after an error.
 	createRetryTick uint64
+	// unfoundedShards are the added shards whose founding replica is still to be created. With isFounding, that of the first is being opened.
+	unfoundedShards []topology.ShardID
+	isFounding      bool
 }
 
 // openGroup opens a replica's store, and starts its log at the end of the segments.
@@ -56,7 +60,8 @@ func (c *lifecycle) startGroup(replayed *replayedGroup, isRecovering bool) {
 	g := replayed.group
 	state := replayed.state
 	state.HardState.Recovering = state.HardState.Recovering || isRecovering
-	if isRecovering && !replayed.hasState && c.options.IsFoundingOver {
+	_, isPending := slices.BinarySearch(c.options.PendingShards, g.shard)
+	if isRecovering && !replayed.hasState && c.options.IsFoundingOver && !isPending {
 		state.HardState.DataLoss = consensus.LossProven
 	}
 	if replayed.isReplaced {
@@ -81,7 +86,7 @@ func (c *lifecycle) createGroup(key replicaKey, isRecovering bool) (*group, erro
 // recreateGroup makes an empty, recovering replica for a member whose disk has lost it.
 func (c *lifecycle) recreateGroup(shard topology.ShardID, id topology.ReplicaID) *group {
 	key := replicaKey{shard, id}
-	if !slices.Contains(c.options.Placement[shard], c.options.Node) || c.hasLeftGroup(key) || c.now < c.createRetryTick {
+	if !slices.Contains(c.options.Placement[shard], c.options.Node) || c.hasLeftGroup(key) || c.now < c.createRetryTick || slices.Contains(c.unfoundedShards, shard) {
 		return nil
 	}
 	g, err := c.createGroup(key, true)
@@ -90,6 +95,54 @@ func (c *lifecycle) recreateGroup(shard topology.ShardID, id topology.ReplicaID)
 		c.options.Logger.Error("cannot recreate a lost replica", "shard", shard, "error", err)
 	}
 	return g
+}
+
+// addFoundingReplicas starts to create those of foundingReplicas whose shards the present placement lacks.
+func (c *lifecycle) addFoundingReplicas(foundingReplicas map[topology.ShardID][]topology.NodeID) {
+	added := maps.Clone(foundingReplicas)
+	maps.DeleteFunc(added, func(shard topology.ShardID, _ []topology.NodeID) bool { return c.options.Placement[shard] != nil })
+	if len(added) == 0 {
+		return
+	}
+	c.unfoundedShards = append(c.unfoundedShards, slices.Sorted(maps.Keys(added))...)
+	maps.Copy(added, c.options.FoundingReplicas)
+	c.options.FoundingReplicas = added
+	c.foundNextGroup()
+}
+
+// foundNextGroup opens one founding replica at a time, in the background, because a new directory takes several syncs.
+// It starts as recovering, like one that is absent at the start of the process: another disk may have held it.
+func (c *lifecycle) foundNextGroup() {
+	if c.isFounding || c.now < c.createRetryTick {
+		return
+	}
+	id := topology.NewReplicaID(c.options.Node, 0)
+	c.unfoundedShards = slices.DeleteFunc(c.unfoundedShards, func(shard topology.ShardID) bool {
+		return c.groups.find(shard) != nil || c.hasLeftGroup(replicaKey{shard, id})
+	})
+	if len(c.unfoundedShards) == 0 {
+		return
+	}
+	key := replicaKey{c.unfoundedShards[0], id}
+	directory := c.groupDirectory(key.shard, id)
+	var opened *store.Store
+	var report store.OpenReport
+	var err error
+	c.isFounding = true
+	c.env.Run(func() { opened, report, err = store.Open(c.options.FS, directory, c.options.Shared) }, func() {
+		c.isFounding = false
+		switch {
+		case err != nil:
+			c.createRetryTick = c.now + ticksPerSecond
+			c.options.Logger.Error("cannot create the replica of an added shard", "shard", key.shard, "error", err)
+		case c.groups.find(key.shard) != nil:
+			c.unfoundedShards = c.unfoundedShards[1:]
+			c.deleteStore(key.shard, opened, directory)
+		default:
+			c.startGroup(c.newGroup(key, opened, report), true)
+		}
+		c.foundNextGroup()
+	})
 }
 
 func (c *lifecycle) createReplica(shard topology.ShardID) (topology.ReplicaID, Condition, error) {
@@ -163,6 +216,7 @@ func (c *lifecycle) tick() {
 	if c.now%HeartbeatTicks != 0 {
 		return
 	}
+	c.foundNextGroup()
 	// An old disk may hold a replica that this node has since replaced by another member.
 	for _, g := range c.sortedGroups {
 		if !g.core.IsRecovering() {

@@ -135,6 +135,8 @@ type Stats struct {
 	StoredReadings  int64
 	RollupFileCount int
 	RollupBytes     int64
+	// ShardCount is the result of FindShardCount.
+	ShardCount int
 }
 
 // Stats returns the current sizes.
@@ -152,6 +154,7 @@ func (s *Store) Stats() Stats {
 		StoredReadings:  s.versions.Current().ReadingCount,
 		RollupFileCount: len(s.versions.Current().Files) - len(s.versions.Current().Segments),
 		RollupBytes:     s.versions.Current().RollupBytes,
+		ShardCount:      s.FindShardCount(),
 	}
 }
 

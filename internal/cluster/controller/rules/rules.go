@@ -6,6 +6,7 @@
 //
 //   - nodes.go: when a node counts as down, dead, full or failed, and when it leaves the map.
 //   - rules.go: other changes of the map, and which groups get a task.
+//   - shards.go: when added shards become active, and how a map that has lost them gets them back.
 //   - task.go: the steps of a membership change.
 //   - move_record.go: when a move counts as stalled.
 //
@@ -106,6 +107,8 @@ func (s *State) ChangeMap(decision Decision, next *clustermap.Map) (isChanged bo
 		isChanged = raiseFormat(next, decision.observed) || isChanged
 	}
 	isChanged = clearFounderDiskIDs(next, decision.observed) || isChanged
+	isChanged = adoptKnownShards(next, decision.observed) || isChanged
+	isChanged = activatePendingShards(next, decision.observed) || isChanged
 	for shard, weight := range decision.weights {
 		next.Group(shard).Weight = weight
 	}

@@ -108,6 +108,11 @@ func (e *Engine) SetPlacement(placement map[topology.ShardID][]topology.NodeID) 
 	e.update(func() { e.host.SetPlacement(placement) })
 }
 
+// SetShards calls replica.Host.SetShards. The caller must not modify the arguments afterwards.
+func (e *Engine) SetShards(placement, foundingReplicas map[topology.ShardID][]topology.NodeID, pendingShards []topology.ShardID) {
+	e.update(func() { e.host.SetShards(placement, foundingReplicas, pendingShards) })
+}
+
 // CreateReplica durably creates an empty replica under an unused ID. If a used
 // replica is in the way, it returns that replica's ID and ErrReplicaExists.
 func (e *Engine) CreateReplica(ctx context.Context, shard topology.ShardID) (id topology.ReplicaID, err error) {
