@@ -622,12 +622,24 @@ paths:
         "200": {description: "The affected shards and whether the change was applied. Keep the data directories of `reachable_lost_nodes`. `disk_refusal` explains unlisted shards that need a failed disk", content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/shards:
+    parameters:
+      - {$ref: "#/components/parameters/precondition"}
+      - {name: count, in: query, required: true, description: The number of shards to add, schema: {type: integer, minimum: 1}}
+      - {name: from, in: query, required: true, description: "The present shard count. Any other value gets 409, so that a repeated request adds nothing", schema: {type: integer}}
+    post:
+      summary: Add empty shards for new turbines
+      x-roles: [admin]
+      responses:
+        "200": {description: "The new `shard_count` is committed. The shards serve once `/api/v1/directory` states it", content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/directory:
     get:
       summary: The size of the directory that assigns turbines to shards
       x-roles: [read]
       responses:
-        "200": {description: "epoch, turbine_count, farm_count, entry_count and entry_limit", content: {application/json: {}}}
+        "200": {description: "epoch, turbine_count, farm_count, entry_count, entry_limit, and shard_count, the number of shards that take turbines", content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/directory/rebuild:
@@ -930,6 +942,8 @@ components:
         map_version: {type: integer}
         shard_key: {type: string}
         locality_key: {type: string, description: Absent or empty in a cluster that hashes the shard key}
+        added_shard_count: {type: integer, description: The last shards that were added to the running cluster. Absent if 0}
+        pending_shard_count: {type: integer, description: The last of those that await their first leaders. Absent if 0}
         healing_suspended: {type: boolean}
         requires_tokens: {type: boolean, description: Absent if false}
         complete_omissions: {type: boolean, description: No batch was stored before format version 5. Absent if false}

@@ -21,6 +21,7 @@ type commandLine struct {
 	Certificates certificatesCommand `cmd:"" help:"Create the TLS certificates of a cluster's nodes."`
 	Verify       verifyCommand       `cmd:"" help:"Compare the data of each shard's replicas at one log index."`
 	Directory    directoryCommand    `cmd:"" help:"Show or rebuild the directory that assigns turbines to shards."`
+	Shard        shardCommand        `cmd:"" help:"Add shards to a running cluster."`
 	Tiering      tieringCommand      `cmd:"" help:"Show or set the object store that takes old segments."`
 	Retention    retentionCommand    `cmd:"" help:"Show or change how long readings and rollups are kept."`
 	Delete       deleteCommand       `cmd:"" help:"Delete readings by selector and time range, after a preview."`

@@ -82,6 +82,7 @@ func (s *Server) buildRoutes() *routeTable {
 	registerHealthRoutes(routes, s.node)
 	registerClusterRoutes(routes, s.node.Agent, s.node.Tokens)
 	registerDirectoryRoutes(routes, s.node.Router)
+	registerShardRoutes(routes, s.node.Agent)
 	registerTokenRoutes(routes, s.node.Tokens)
 	registerRetentionRoutes(routes, s.node.Retention)
 	registerTieringRoutes(routes, s.node.Tiering)

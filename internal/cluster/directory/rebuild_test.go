@@ -151,7 +151,7 @@ func TestRebuildTakesTheGenerationFromTheLaterRecord(t *testing.T) {
 		previous := newTable(1)
 		previous.addRecord(record{kind: recordBegin, epoch: uint32(tableEpoch)})
 		previous.addRecord(record{kind: recordTurbine, key: sharding.Key{Turbine: hashTurbine(0)}, epoch: tableGeneration})
-		found, err := n.server.listShard(0, 5, previous, nil)
+		found, err := n.server.listShard(0, 1, 5, previous, nil)
 		if err != nil || found.entries[0].generation != expected {
 			t.Errorf("after a table of epoch %d the inventory is %+v (error: %v), expected generation %d", tableEpoch, found, err, expected)
 		}

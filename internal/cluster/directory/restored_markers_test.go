@@ -26,7 +26,7 @@ func TestRestoredShardDoesNotInheritTheCheckOfAForcedRecovery(t *testing.T) {
 	}
 	n.applyCommand(0, store.EncodeMarkers(0, encodeCheckedMarker(recovered.epoch, "")))
 	requireChecked(false)
-	if err := n.server.checkShard(recovered, 0); err != nil {
+	if err := n.server.checkShard(recovered, 0, 1); err != nil {
 		t.Fatal(err)
 	}
 	requireChecked(true)

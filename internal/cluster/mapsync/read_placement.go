@@ -40,7 +40,7 @@ func (s *Syncer) ReadPlacement(ctx context.Context, isForMetadata bool) (replica
 	current := s.cache.Map()
 	return func(shard topology.ShardID) consensus.Placement {
 		group := current.Group(shard)
-		if group == nil {
+		if group == nil { // The map has rolled back, and lags until the controller adopts the shard.
 			return consensus.Placement{}
 		}
 		replicas := slices.DeleteFunc(slices.Clone(group.Members()), func(id topology.ReplicaID) bool { return id == group.Move.Remove })

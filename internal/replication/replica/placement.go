@@ -5,7 +5,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 )
 
-// PlacementLookup returns a shard's entry in one version of the cluster map, or the zero value if that lacks the shard.
+// PlacementLookup returns a shard's entry in one version of the cluster map.
 type PlacementLookup func(topology.ShardID) consensus.Placement
 
 // placementReader gives recovering replicas the placement that they await.
@@ -32,8 +32,8 @@ func (r *placementReader) requestPlacements(isForMetadata bool, isReading *bool)
 		request, isRequested := g.core.RequestPlacement()
 		if isRequested && isForMetadata == (g.shard == topology.MetadataShard) {
 			confirmations = append(confirmations, func(lookup PlacementLookup) {
-				if placement := lookup(g.shard); !g.isDropped && len(placement.Replicas) > 0 {
-					g.core.ConfirmPlacement(request, placement)
+				if !g.isDropped {
+					g.core.ConfirmPlacement(request, lookup(g.shard))
 					r.queueAdvance(g)
 				}
 			})

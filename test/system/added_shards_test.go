@@ -1,0 +1,178 @@
+package system
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	goclient "github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
+	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+// formatHashedLines returns one reading for each of 20 sources without a turbine and a farm.
+func formatHashedLines(value int) (body string) {
+	for mast := range 20 {
+		body += fmt.Sprintf("weather,mast=m%d speed=%di 1700000000000000000\n", mast, value)
+	}
+	return body
+}
+
+// requireSeriesOnShards waits until the shards from firstShard on have expectedCount series.
+func requireSeriesOnShards(t *testing.T, cluster *harness.Cluster, firstShard int, expectedCount int64) {
+	cluster.WaitUntil(fmt.Sprintf("the shards from %d on have %d series", firstShard, expectedCount), func() error {
+		var seriesCount int64
+		for _, shard := range readJSON[clusterstatus.Status](t, cluster.Nodes[0], "/api/v1/cluster").Shards[firstShard:] {
+			if shard.SeriesCount != nil {
+				seriesCount += *shard.SeriesCount
+			}
+		}
+		if seriesCount != expectedCount {
+			return fmt.Errorf("they have %d", seriesCount)
+		}
+		return nil
+	})
+}
+
+func requireRefusedCommand(t *testing.T, node *harness.Node, expectedText string, arguments ...string) {
+	t.Helper()
+	if output, err := node.Run(arguments...); err == nil || !strings.Contains(output+err.Error(), expectedText) {
+		t.Fatalf("%v: error %v and output %q, expected a failure with %q", arguments, err, output, expectedText)
+	}
+}
+
+func TestAddedShardsTakeNewTurbines(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 2, Flags: []string{"--group-size", "1"}})
+	first, second := cluster.Nodes[0], cluster.Nodes[1]
+	writer, err := goclient.New(goclient.Config{URLs: cluster.URLs()})
+	requireNoError(t, err)
+	defer writer.Close()
+	writeThroughClient := func(firstTurbine, endTurbine int) {
+		var batch goclient.Batch
+		for turbine := firstTurbine; turbine < endTurbine; turbine++ {
+			source, err := goclient.NewSource("", "scada", map[string]string{"farm": "south", "turbine": fmt.Sprint("t", turbine)})
+			requireNoError(t, err)
+			requireNoError(t, batch.Add(source, time.Unix(1700000000, 0), goclient.Int("power", 2)))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+		defer cancel()
+		requireNoError(t, writer.Write(ctx, &batch))
+	}
+	writeThroughClient(100, 104)
+	oldBatch := formatFarmLines("north", 0, 12, 1) + formatHashedLines(1)
+	writeUntilAcknowledged(cluster, first, "old", oldBatch)
+	requireCommand(t, first, "directory", "rebuild")
+	requireCommand(t, first, "retention", "set", "--readings", "30y", "--confirm")
+
+	requireCommand(t, second, "shard", "add", "3")
+	requireCommand(t, first, "shard", "add", "3", "--from", "2")
+	requireRefusedCommand(t, first, "the cluster has 5 shards", "shard", "add", "1", "--from", "2")
+	if summary := readJSON[directory.Summary](t, first, "/api/v1/directory"); summary.ShardCount != 5 || summary.Epoch != 1 {
+		t.Fatalf("the directory is %+v, expected 5 shards in epoch 1", summary)
+	}
+
+	// A node that omits an expired line from a batch with an ID needs the floor in the shard's log.
+	requireInvalidLines(t, cluster, first, "expired", "scada,farm=north,turbine=t12 power=2i 1\n"+formatFarmLines("north", 12, 13, 2), 1)
+	newBatch := formatFarmLines("north", 12, 18, 1)
+	writeUntilAcknowledged(cluster, first, "new", newBatch)
+	writeThroughClient(100, 107)
+	requireSeriesOnShards(t, cluster, 2, 9)
+	writeUntilAcknowledged(cluster, second, "correction", formatFarmLines("north", 0, 18, 2)+formatHashedLines(2))
+	requireRetriesIgnored := func(cluster *harness.Cluster) {
+		t.Helper()
+		for _, node := range cluster.Nodes {
+			writeUntilAcknowledged(cluster, node, "old", oldBatch)
+			writeUntilAcknowledged(cluster, node, "new", newBatch)
+			requireValues(t, cluster, node, `{_measurement=~"scada|weather"}`, 45, 2)
+			requireValues(t, cluster, node, `{farm="north"}`, 18, 2)
+		}
+	}
+	requireRetriesIgnored(cluster)
+
+	cluster.KillAll()
+	cluster.StartStoppedNodes() // With --shards 2.
+	cluster.WaitUntilReady()
+	runUntilSuccess(cluster, first, "directory", "rebuild")
+	requireRetriesIgnored(cluster)
+
+	backupDirectory := t.TempDir()
+	requireCommand(t, first, "backup", backupDirectory)
+	runUntilSuccess(cluster, second, "delete", `{_measurement="scada"}`, "--confirm")
+	requireValues(t, cluster, first, `{_measurement=~"scada|weather"}`, 20, 2)
+	cluster.KillAll()
+	restored := harness.Start(t, harness.Options{Nodes: 1, Shards: 2, Backup: backupDirectory})
+	requireRetriesIgnored(restored)
+	runUntilSuccess(restored, restored.Nodes[0], "shard", "add", "1", "--from", "5")
+	writeUntilAcknowledged(restored, restored.Nodes[0], "restored", formatFarmLines("east", 200, 201, 2))
+	requireSeriesOnShards(t, restored, 5, 1)
+	if layout := readJSON[binarywrite.Cluster](t, restored.Nodes[0], binarywrite.Path).Layout; layout.ShardCount != 2 {
+		t.Errorf("the restored cluster has the layout %+v, expected the hash modulus 2", layout)
+	}
+}
+
+// TestNodeWithAnOldMapOmitsNoAddedShard asks a node that has missed the addition, and reaches only the nodes of the first shards.
+func TestNodeWithAnOldMapOmitsNoAddedShard(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 4, Shards: 2, Proxies: true, Flags: []string{"--group-size", "1"}})
+	first, stale := cluster.Nodes[0], cluster.Nodes[3]
+	writeUntilAcknowledged(cluster, stale, "old", formatFarmLines("north", 0, 4, 1))
+	cluster.Isolate(stale)
+	runUntilSuccess(cluster, first, "shard", "add", "2", "--from", "2")
+	writeUntilAcknowledged(cluster, first, "new", formatFarmLines("south", 4, 8, 1))
+	requireSeriesOnShards(t, cluster, 2, 4)
+	if shards := readJSON[clusterstatus.Status](t, stale, "/api/v1/cluster").Shards; len(shards) != 2 {
+		t.Fatalf("the isolated node knows %d shards, expected 2", len(shards))
+	}
+	// The read has chosen its shards before the node can learn of the addition.
+	time.AfterFunc(500*time.Millisecond, cluster.Heal)
+	readings, err := client.ReadReadings(stale.URL, apiclient.Query{Selector: `{_measurement="scada"}`})
+	if err == nil && len(readings) != 8 {
+		t.Fatalf("the node with the old map returned %d readings, expected 8 or an error", len(readings))
+	}
+	requireValues(t, cluster, stale, `{_measurement="scada"}`, 8, 1)
+}
+
+// TestAddedShardsSurviveAForcedRecovery loses two of three nodes, and with them the metadata group.
+func TestAddedShardsSurviveAForcedRecovery(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 2, Flags: []string{"--group-size", "1"}})
+	survivor := cluster.Nodes[0]
+	writeUntilAcknowledged(cluster, survivor, "old", formatFarmLines("north", 0, 4, 1))
+	requireCommand(t, survivor, "shard", "add", "2")
+	newBatch := formatFarmLines("north", 4, 8, 0)
+	writeUntilAcknowledged(cluster, survivor, "new", newBatch)
+	writeUntilAcknowledged(cluster, survivor, "correction", formatFarmLines("north", 4, 8, 1))
+	cluster.WaitUntilCaughtUp()
+	for _, node := range cluster.Others(survivor) {
+		node.WipeDisk()
+	}
+	cluster.WaitUntil("the forced recovery succeeds", func() error {
+		_, _ = survivor.Run("node", "force-recovery") // A listing exits with an error.
+		_, _ = survivor.Run("node", "force-recovery", "--confirm")
+		status := readJSON[clusterstatus.Status](t, survivor, "/api/v1/cluster")
+		if slices.ContainsFunc(status.ListGroups(), func(shard clusterstatus.ShardStatus) bool { return len(shard.Replicas) != 1 }) {
+			return fmt.Errorf("not every group is recovered: %+v", status.ListGroups())
+		}
+		return nil
+	})
+	writeUntilAcknowledged(cluster, survivor, "new", newBatch)
+	writeUntilAcknowledged(cluster, survivor, "later", formatFarmLines("south", 8, 12, 1))
+	requireValues(t, cluster, survivor, `{_measurement="scada"}`, 12, 1)
+	requireSeriesOnShards(t, cluster, 2, 6)
+}
+
+func TestClusterWithoutDirectoryRefusesAddedShards(t *testing.T) {
+	runInParallel(t)
+	node := harness.Start(t, harness.Options{Nodes: 1, Flags: []string{"--locality-key="}}).Nodes[0]
+	requireRefusedCommand(t, node, "no directory", "shard", "add", "1")
+	requireRefusedCommand(t, node, "no directory", "shard", "add", "1", "--from", "8")
+	requireWrite(t, node, "", formatFleetLines(1), http.StatusNoContent)
+}
