@@ -55,6 +55,8 @@ type cluster struct {
 type leaderView struct {
 	nodes   []*node // The seeds, then the other advertised addresses.
 	leaders []*node // By shard; nil where unknown.
+	// isScoped means that the token has a scope. One node then gets all parts, so that it refuses a batch as a whole.
+	isScoped bool
 }
 
 func newCluster(config *Config) (*cluster, error) {
@@ -135,6 +137,7 @@ func (c *cluster) refreshLeaders(maxAge time.Duration) {
 
 type clusterStatus struct {
 	ClusterID string `json:"cluster_id"`
+	IsScoped  bool   `json:"is_scoped"`
 	Nodes     []struct {
 		Name        string `json:"name"`
 		HTTPAddress string `json:"http_address"`
@@ -147,7 +150,7 @@ type clusterStatus struct {
 // buildView keeps the health of known addresses. A new one is down until it passes
 // probeNode, because it may be unreachable from here, or belong to another server.
 func (c *cluster) buildView(status *clusterStatus) *leaderView {
-	view := &leaderView{nodes: slices.Clone(c.seeds)}
+	view := &leaderView{nodes: slices.Clone(c.seeds), isScoped: status.IsScoped}
 	nodeByURL := map[string]*node{}
 	nodeByName := map[string]*node{}
 	for _, known := range c.view.Load().nodes {
@@ -198,7 +201,7 @@ func (c *cluster) routeParts(parts []*part, ignoreLeaders bool) map[*node][]*par
 	routes := map[*node][]*part{}
 	for _, p := range parts {
 		target := findLeader(p)
-		if bytesByLeader[target] < minDirectBytes {
+		if bytesByLeader[target] < minDirectBytes || view.isScoped {
 			target = primary
 		}
 		routes[target] = append(routes[target], p)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,11 +123,12 @@ func describeUnconfirmedNodes(names []string) string {
 type tokenCreateCommand struct {
 	clientFlags
 	Role        security.Roles `required:"" help:"read, write, admin, or read,write."`
+	Match       []string       `sep:"none" placeholder:"SELECTOR" help:"Limit the token to matching series, such as {farm=\"f003\"}. Repeat it for a union."`
 	Description string         `help:"Who uses the token."`
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context) error {
-	return c.issueToken(ctx, tokensPath, url.Values{"roles": {c.Role.String()}, "description": {c.Description}}, "")
+	return c.issueToken(ctx, tokensPath, url.Values{"roles": {c.Role.String()}, "match[]": c.Match, "description": {c.Description}}, "")
 }
 
 type tokenListCommand struct{ clientFlags }
@@ -137,13 +139,14 @@ func (c *tokenListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ID\tROLE\tCREATED\tEXPIRES\tDESCRIPTION")
+	fmt.Fprintln(table, "ID\tROLE\tCREATED\tEXPIRES\tDESCRIPTION\tSCOPE")
 	for _, token := range tokens {
 		expiry := "never"
 		if !token.ExpiresAt.IsZero() {
 			expiry = token.ExpiresAt.Format(time.RFC3339)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", token.ID, token.Roles, token.CreatedAt.Format(time.RFC3339), expiry, token.Description)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", token.ID, token.Roles, token.CreatedAt.Format(time.RFC3339), expiry, token.Description,
+			cmp.Or(strings.Join(token.Match, " or "), "all series"))
 	}
 	return table.Flush()
 }

@@ -130,6 +130,9 @@ func (r *requestState) buildBinaryParts(body []byte, partLimitBytes int) error {
 		}
 		r.readingCount += summary.ReadingCount
 	}
+	if err := r.checkBinaryScope(); err != nil {
+		return err
+	}
 	return r.checkRoutes(decoded.Parts)
 }
 
@@ -269,8 +272,11 @@ func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
 		if !w.layout.HasDirectory() {
 			return newError(Invalid, "%v", directory.ErrNoDirectory)
 		}
+		if err := r.checkDemands(decoded.Demands); err != nil {
+			return err
+		}
 		r.releaseSlots()
-		routes, epoch, err := w.router.ResolveRoutes(decoded.Demands, r.deadline)
+		routes, epoch, err := r.resolveDemands(decoded.Demands)
 		if err != nil {
 			return newError(Rejected, "a new turbine has no shard yet: %v", err)
 		}

@@ -246,6 +246,7 @@ var binaryOutcomes = [...]binarywrite.Outcome{
 	replica.Conflict:   binarywrite.Conflict,
 	replica.StaleEpoch: binarywrite.StaleEpoch,
 	replica.Invalid:    binarywrite.Invalid,
+	replica.Forbidden:  binarywrite.Invalid,
 	replica.Dropped:    binarywrite.StaleEpoch, // The client forgets the shard's IDs, also if the epoch is the same.
 }
 

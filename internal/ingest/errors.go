@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 )
 
 // ErrorClass tells a client what happened to its batch, and whether to send it again.
@@ -20,11 +22,12 @@ const (
 	Unsupported             // Nothing was written.
 	Conflict                // The batch ID was recently used with different content.
 	OtherCluster            // A binary request has the IDs of another cluster. Nothing was written.
+	Forbidden               // A series is outside Request.Scope. Nothing was written.
 	Rejected                // Temporary. No part of this attempt will ever take effect.
 	Unknown                 // Temporary. Any part of this attempt may take effect.
 )
 
-var classNames = [...]string{"invalid", "too_large", "unsupported", "conflict", "other_cluster", "rejected", "unknown"}
+var classNames = [...]string{"invalid", "too_large", "unsupported", "conflict", "other_cluster", "forbidden", "rejected", "unknown"}
 
 func (c ErrorClass) String() string { return classNames[c] }
 
@@ -137,6 +140,7 @@ type RejectedLine struct {
 	Client string    `json:"client"`
 	Bucket string    `json:"bucket"`
 	InvalidLine
+	scopeKey string
 }
 
 const (
@@ -155,16 +159,17 @@ func (l *rejectionLog) addLines(request *Request, lines []InvalidLine) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, line := range lines[:min(len(lines), maxRejectionsPerRequest)] {
-		l.lines = append(l.lines, RejectedLine{time.Now().UTC(), request.Client, strings.Clone(request.Bucket), line})
+		l.lines = append(l.lines, RejectedLine{time.Now().UTC(), request.Client, strings.Clone(request.Bucket), line, request.Scope.Key()})
 	}
 	l.lines = l.lines[max(0, len(l.lines)-maxRecentRejections):]
 }
 
-// RecentRejections returns the invalid lines that this node last received, newest first.
-func (w *Writer) RecentRejections() []RejectedLine {
+// RecentRejections returns the invalid lines that this node last received, newest first. A reader with a scope gets those of writers with that scope.
+func (w *Writer) RecentRejections(permitted *scope.Scope) []RejectedLine {
 	w.rejectionLog.mutex.Lock()
 	defer w.rejectionLog.mutex.Unlock()
 	lines := append([]RejectedLine{}, w.rejectionLog.lines...)
+	lines = slices.DeleteFunc(lines, func(line RejectedLine) bool { return permitted != nil && line.scopeKey != permitted.Key() })
 	slices.Reverse(lines)
 	return lines
 }

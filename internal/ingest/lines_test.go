@@ -308,7 +308,7 @@ func TestInvalidLinesAreNamedAndValidOnesKept(t *testing.T) {
 			{Series: "v{_measurement=m}", Timestamp: math.MinInt64}: "2",
 		})
 	}
-	if recent := writer.RecentRejections(); len(recent) != 2*len(expected) || recent[len(recent)-1].Text != "m v=NaN 2" {
+	if recent := writer.RecentRejections(nil); len(recent) != 2*len(expected) || recent[len(recent)-1].Text != "m v=NaN 2" {
 		t.Fatalf("recent rejections = %v, expected %d, the oldest for the NaN", recent, 2*len(expected))
 	}
 }

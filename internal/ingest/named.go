@@ -64,6 +64,9 @@ func (p *lineParser) encodeNamedLine(start int) (output []byte, fieldCount, newl
 		if err := row.ValidateFieldName(name); err != nil {
 			return nil, 0, 0, lineProblem{cause: causeName, err: err}
 		}
+		if fieldCount == 0 || p.request.scope.HasFieldMatchers() {
+			p.request.checkSeries(p.key, name, p.line)
+		}
 		fieldCount++
 		if fieldCount > MaxLineFields {
 			return nil, 0, 0, lineProblem{cause: causeLimit, err: errFieldCount}

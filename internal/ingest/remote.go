@@ -38,7 +38,7 @@ var (
 func (w *Writer) WriteRemote(request *Request) error {
 	return w.handleRequest(RemoteWrite, request, func(r *requestState, body []byte) error {
 		return r.writeParsedRows(request, RemoteWrite, time.Millisecond, body, func() error {
-			parser := remoteParser{request: r, namespace: newNamespace(RemoteWrite, r.bucket)}
+			parser := remoteParser{request: r, namespace: r.buildNamespace(RemoteWrite)}
 			return parser.parseRequest(body)
 		})
 	})
@@ -185,6 +185,7 @@ func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, sourc
 		if problem.cause != causeNone || err != nil {
 			return err
 		}
+		p.request.checkSeries(p.key, p.name, p.ordinal)
 	}
 	if current.hasOnlyOneSample {
 		return p.parseSample(encoded[current.samplesStart+2:], source, hash)

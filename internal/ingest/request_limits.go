@@ -51,7 +51,10 @@ func (r *requestState) runParser(body []byte, parse func() error) error {
 	if err := r.growStaging(min(len(body)/2, stagingChunkBytes)); err != nil {
 		return err
 	}
-	return parse()
+	if err := parse(); err != nil {
+		return err
+	}
+	return r.checkParsedScope()
 }
 
 // checkUncachedLimits returns errMayExceedLimits unless the staged rows would be within every limit if all had names.

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -29,6 +30,8 @@ type requestState struct {
 	retentionFloor int64
 	requiredFloor  int64 // See row.Omissions.
 	readingCount   int
+	scope          *scope.Scope
+	scopeViolation *Error // Set by checkSeries.
 	// refusesPartialWrite is Request.RefusesPartialWrite.
 	refusesPartialWrite bool
 	// fragmentCount is the number of rows that may share their source and timestamp with others.

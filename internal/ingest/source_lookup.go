@@ -181,7 +181,8 @@ func (r *requestState) appendNumberedRow(
 	}
 	r.resolvedIndexes = indexes
 	resolved := r.addResolvedRow(record, state, source.ID, named, indexes[start:])
-	if r.hasTextLines && table.hasOnlyLineNames { // A spelling of remote write has one field.
+	// A spelling of remote write has one field. A scope's entries of the cache hold only fields that it has checked.
+	if r.hasTextLines && table.hasOnlyLineNames && !r.scope.HasFieldMatchers() {
 		resolved.described = source.Fields
 		resolved.describedNames = table
 	}

@@ -30,7 +30,7 @@ func (t *outcomeTally) addPart(part *replica.Part) {
 		t.mayTakeEffect = true
 	case replica.Conflict:
 		keepFirst(&t.conflict, part)
-	case replica.Invalid:
+	case replica.Invalid, replica.Forbidden: // The latter follows checkFarms only if another farm has taken a new turbine meanwhile.
 		keepFirst(&t.invalid, part)
 	case replica.Rejected, replica.StaleEpoch, replica.SeriesLimit, replica.Expired, replica.Dropped:
 		keepFirst(&t.temporary, part)
@@ -103,6 +103,9 @@ func (r *requestState) submitParts() error {
 
 // writeParts makes one call of the engine, and reports its outcomes to the write window and the list of failed shards.
 func (r *requestState) writeParts(parts []replica.Part) {
+	for index := range parts {
+		parts[index].Scope = r.scope.Key()
+	}
 	write := r.flow.writeWindow.beginWrite(sumCommandBytes(parts), r.hasBusyShard)
 	r.writer.config.Engine.Write(parts, r.deadline, r.isBackfill())
 	now := time.Now()

@@ -21,6 +21,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
@@ -148,6 +149,8 @@ type Request struct {
 	BatchID       string        // The Idempotency-Key; empty for none.
 	Client        string        // The sender's address, for the list of rejected lines.
 	AccessDelay   time.Duration // The time that the check of its token took, which counts against its timeout.
+	// Scope, unless nil, holds the series that the request may write.
+	Scope *scope.Scope
 	// IsAbandoned, unless nil, reports whether the client has disconnected.
 	IsAbandoned func() bool
 	// RefusesPartialWrite means that no line is stored if one is invalid, or exceeds a limit.
@@ -166,7 +169,7 @@ func (w *Writer) WriteLines(request *Request) error {
 		now := time.Now().UnixNano()
 		parser.defaultTimestamp = now - now%int64(max(parser.precision, 1))
 		return r.writeParsedRows(request, LineProtocol, parser.precision, body, func() error {
-			parser.namespace = newNamespace(LineProtocol, r.bucket)
+			parser.namespace = r.buildNamespace(LineProtocol)
 			r.hasTextLines = true
 			r.spellingBytes = len(body)
 			return parser.parseLines(padText(body))
@@ -191,6 +194,7 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(r
 func (w *Writer) runRequest(protocol Protocol, request *Request, write func(r *requestState, body []byte) error) error {
 	r := w.requestStates.Get().(*requestState)
 	defer r.release()
+	r.scope, r.scopeViolation = request.Scope, nil
 	r.minLimitBytes = 0
 	if protocol == Binary {
 		r.minLimitBytes = maxBinaryRequestBytes
@@ -209,6 +213,8 @@ func (w *Writer) runRequest(protocol Protocol, request *Request, write func(r *r
 		if protocol != Binary { // Binary results name their rows.
 			err = invalid
 		}
+	} else if r.scopeViolation != nil {
+		w.rejectionLog.addLines(request, r.scopeViolation.Lines)
 	}
 	return err
 }
@@ -225,7 +231,7 @@ func (r *requestState) beginRequest(request *Request) error {
 	r.hasID = request.BatchID != ""
 	r.refusesPartialWrite = request.RefusesPartialWrite
 	if r.hasID {
-		r.key.ID = xxh3.HashString(request.BatchID)
+		r.key.ID = r.hashBatchIdentity([]byte(request.BatchID))
 	}
 	r.cache = r.writer.cache.Load()
 	r.retentionFloor = math.MinInt64
@@ -243,7 +249,7 @@ func (r *requestState) setContent(protocol Protocol, precision time.Duration, fi
 	for _, number := range [...]uint64{r.key.ID, uint64(protocol), uint64(precision), fingerprint} {
 		identity = binary.LittleEndian.AppendUint64(identity, number)
 	}
-	r.key.Content = xxh3.Hash(append(identity, bucket...))
+	r.key.Content = r.hashBatchIdentity(append(identity, bucket...))
 }
 
 // writeParsedRows calls parse, which stages the rows of body, and writes them.

@@ -140,6 +140,7 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.Tokens = security.NewTokenStore(n.Agent.Records(), config.PeerTLS != nil)
+	n.Tokens.AttachScopedTokens(n.Agent.Local, n.Agent.Map)
 	n.registerCertificateMetrics()
 	n.Registry.MustRegister(config.Memory, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return n, nil

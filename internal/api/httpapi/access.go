@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 )
 
@@ -47,7 +48,8 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 			startTime := time.Now()
 			limited, cancel := applyQueryTimeout(request, route)
 			defer cancel()
-			if refusal := a.checkRequest(limited, route); refusal != nil {
+			permitted, refusal := a.authorizeRequest(limited, route)
+			if refusal != nil {
 				sendRefusal(response, request, refusal)
 				return
 			}
@@ -55,6 +57,9 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 				request = limited
 			}
 			request = attachAccessDelay(request, time.Since(startTime))
+			if permitted != nil {
+				request = request.WithContext(scope.NewContext(request.Context(), permitted))
+			}
 			if route.role == roleAdmin {
 				request = a.attachAuditLogger(request)
 				if secret := findSecret(request); secret != "" || !security.IsMember(request.TLS) {
@@ -85,39 +90,47 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 type methodAndPath struct{ method, path string }
 
 func (a *accessControl) checkRequest(request *http.Request, target route) *accessRefusal {
+	_, refusal := a.authorizeRequest(request, target)
+	return refusal
+}
+
+// authorizeRequest returns the scope of a request that may reach target, which is nil if it has all series.
+func (a *accessControl) authorizeRequest(request *http.Request, target route) (*scope.Scope, *accessRefusal) {
 	accepted := target.role
 	if accepted == rolePublic {
-		return nil
+		return nil, nil
 	}
 	if accepted&roleRead == 0 && a.isCrossOrigin(request) {
-		return &accessRefusal{http.StatusForbidden, "forbidden", "a web page of another origin may not write or administer"}
+		return nil, &accessRefusal{http.StatusForbidden, "forbidden", "a web page of another origin may not write or administer"}
 	}
 	startTime := time.Now()
 	if err := a.confirmTokens(request, target); err != nil && !a.tokens.IsRequired() {
-		return &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
+		return nil, &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
 	}
 	if !a.tokens.IsRequired() {
-		return a.checkHost(request)
+		return nil, a.checkHost(request)
 	}
 	secret := findSecret(request)
 	if secret == "" {
 		if security.IsMember(request.TLS) {
-			return nil
+			return nil, nil
 		}
-		return &accessRefusal{http.StatusUnauthorized, "unauthorized", "the request has no token; pass --token, or the header Authorization: Bearer TOKEN"}
+		return nil, &accessRefusal{http.StatusUnauthorized, "unauthorized", "the request has no token; pass --token, or the header Authorization: Bearer TOKEN"}
 	}
 	ctx, cancel := limitAccessDelay(request.Context(), time.Since(startTime))
 	defer cancel()
-	roles, err := a.tokens.Authenticate(ctx, secret)
+	roles, permitted, err := a.tokens.Authenticate(ctx, secret)
 	switch {
 	case errors.Is(err, security.ErrInvalidToken):
-		return &accessRefusal{http.StatusUnauthorized, "unauthorized", err.Error()}
+		return nil, &accessRefusal{http.StatusUnauthorized, "unauthorized", err.Error()}
 	case err != nil:
-		return &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
+		return nil, &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
 	case !roles.Grants(accepted):
-		return &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf("the token has the role %s, expected %s", roles, accepted)}
+		return nil, &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf("the token has the role %s, expected %s", roles, accepted)}
+	case permitted != nil && !target.appliesScope():
+		return nil, &accessRefusal{http.StatusForbidden, "forbidden", "the token has a scope, and this endpoint describes all series; expected a token without one"}
 	}
-	return nil
+	return permitted, nil
 }
 
 // isCrossOrigin applies to every method, because a GET can start a profile or a backup.

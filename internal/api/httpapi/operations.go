@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
 	"github.com/juniper-grid/sensorlog/internal/cluster/recovery"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/node"
@@ -38,6 +39,9 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *se
 	routes.addNative("GET /api/v1/cluster", roleRead|roleWrite, nil, func(response http.ResponseWriter, request *http.Request) {
 		status := agent.Status.Collect(request.Context())
 		status.RequiresTokens = tokens.IsRequired()
+		if scope.FromContext(request.Context()) != nil {
+			status = restrictStatus(status)
+		}
 		writeJSON(response, http.StatusOK, status)
 	})
 	registerPreconditionRoute(routes, agent)

@@ -9,15 +9,17 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
+	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // deletionCountTimeout bounds how long a confirmed deletion waits for the count of what it removes.
 const deletionCountTimeout = 10 * time.Second
 
-func registerRetentionRoutes(routes *routeTable, service *retention.Service) {
+func registerRetentionRoutes(routes *routeTable, service *retention.Service, queries *query.Service) {
 	routes.addNative("GET /api/v1/retention", roleRead, nil, func(response http.ResponseWriter, request *http.Request) {
-		writeJSON(response, http.StatusOK, service.Describe(request.Context()))
+		status, err := restrictRetention(request.Context(), service.Describe(request.Context()), queries)
+		writeResult(response, status, err)
 	})
 	routes.addMapChange("POST /api/v1/retention", []string{"readings", "rollups", "directions", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters := newReadParameters(request)

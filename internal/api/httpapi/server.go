@@ -84,7 +84,7 @@ func (s *Server) buildRoutes() *routeTable {
 	registerDirectoryRoutes(routes, s.node.Router)
 	registerShardRoutes(routes, s.node.Agent)
 	registerTokenRoutes(routes, s.node.Tokens)
-	registerRetentionRoutes(routes, s.node.Retention)
+	registerRetentionRoutes(routes, s.node.Retention, s.node.Queries)
 	registerTieringRoutes(routes, s.node.Tiering)
 	registerBackupRoutes(routes, s.node)
 	registerWriteRoutes(routes, s.node.Writer)

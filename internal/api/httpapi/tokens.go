@@ -24,7 +24,7 @@ func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
 		list, err := tokens.List(request.Context())
 		writeResult(response, map[string]any{"tokens": list}, err)
 	})
-	addIssuingRoute(routes, "POST /api/v1/tokens", []string{"roles", "description"}, func(response http.ResponseWriter, request *http.Request, hash string) {
+	addIssuingRoute(routes, "POST /api/v1/tokens", []string{"roles", "description", "match[]"}, func(response http.ResponseWriter, request *http.Request, hash string) {
 		var roles security.Roles
 		if err := roles.UnmarshalText([]byte(request.FormValue("roles"))); err != nil {
 			writeError(response, http.StatusBadRequest, "invalid", err.Error())
@@ -36,8 +36,16 @@ func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
 				fmt.Sprintf("expected a description of at most %d bytes of UTF-8, without control characters", security.MaxDescriptionBytes))
 			return
 		}
-		issued, err := tokens.Create(request.Context(), roles, description, hash)
-		writeIssuedToken(response, issued, err)
+		match, isScoped := request.Form["match[]"]
+		if !isScoped {
+			issued, err := tokens.Create(request.Context(), roles, description, hash)
+			writeIssuedToken(response, issued, err)
+		} else if err := security.CheckScopedToken(roles, match); err != nil {
+			writeError(response, http.StatusBadRequest, "invalid", err.Error())
+		} else {
+			issued, err := tokens.CreateScoped(request.Context(), roles, match, description, hash)
+			writeIssuedToken(response, issued, err)
+		}
 	})
 	addIssuingRoute(routes, "POST /api/v1/tokens/{id}/rotate", []string{"overlap"}, func(response http.ResponseWriter, request *http.Request, hash string) {
 		overlap, err := model.ParseDuration(cmp.Or(request.FormValue("overlap"), defaultOverlap))

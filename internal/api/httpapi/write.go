@@ -16,6 +16,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/api/http1"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -30,8 +31,8 @@ func registerWriteRoutes(routes *routeTable, writer *ingest.Writer) {
 	routes.add("GET "+binarywrite.Path, roleRead|roleWrite, func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, http.StatusOK, writer.Cluster())
 	})
-	routes.add("GET /api/v1/rejected_lines", roleRead, func(response http.ResponseWriter, _ *http.Request) {
-		writeJSON(response, http.StatusOK, map[string]any{"rejected_lines": writer.RecentRejections()})
+	routes.add("GET /api/v1/rejected_lines", roleRead, func(response http.ResponseWriter, request *http.Request) {
+		writeJSON(response, http.StatusOK, map[string]any{"rejected_lines": writer.RecentRejections(scope.FromContext(request.Context()))})
 	})
 	registerInfluxRoutes(routes)
 }
@@ -110,6 +111,7 @@ func (p *writeParser) parseRequest(request *http.Request) (*ingest.Request, erro
 		BatchID:       cmp.Or(batchIDs...),
 		Client:        request.RemoteAddr,
 		AccessDelay:   getAccessDelay(request),
+		Scope:         scope.FromContext(request.Context()),
 
 		IsAbandoned:         func() bool { return http1.IsClientDisconnected(request.Context()) },
 		RefusesPartialWrite: parameters.refusesPartialWrite,
@@ -179,6 +181,7 @@ var writeFailures = [...]struct {
 	ingest.Unsupported:  {http.StatusUnsupportedMediaType, "unsupported media type"},
 	ingest.Conflict:     {http.StatusUnprocessableEntity, "unprocessable entity"},
 	ingest.OtherCluster: {http.StatusPreconditionFailed, "conflict"},
+	ingest.Forbidden:    {http.StatusForbidden, "forbidden"},
 	ingest.Rejected:     {http.StatusServiceUnavailable, "unavailable"},
 	ingest.Unknown:      {http.StatusServiceUnavailable, "unavailable"},
 }
@@ -217,7 +220,7 @@ func sendWriteError(response http.ResponseWriter, request *http.Request, err err
 	if mapping.status == http.StatusServiceUnavailable {
 		body.Outcome = failure.Class.String()
 	}
-	if len(failure.Lines) > 0 && request.URL.Path == influx3WritePath {
+	if failure.Class == ingest.Invalid && len(failure.Lines) > 0 && request.URL.Path == influx3WritePath {
 		body.Error, body.Data = describeInflux3Lines(failure)
 	}
 	writeJSON(response, mapping.status, body)

@@ -25,6 +25,8 @@ type Status struct {
 	FormatVersion topology.FormatVersion `json:"format_version"`
 	// RequiresTokens is set by the HTTP handler.
 	RequiresTokens bool `json:"requires_tokens,omitempty"`
+	// IsScoped means that the request's token has a scope, so the status has only nodes, leaders and their states.
+	IsScoped bool `json:"is_scoped,omitempty"`
 	// HasCompleteOmissions is that of Map, for a backup.
 	HasCompleteOmissions bool `json:"complete_omissions,omitempty"`
 	// IsHealingSuspended is set while too many nodes are unreachable for automatic rebuilding.

@@ -153,17 +153,17 @@ var decodedScopes struct {
 }
 
 // Decode reverses Scope.Key.
-func Decode(key []byte) (*Scope, error) {
-	if len(key) == 0 {
+func Decode(key string) (*Scope, error) {
+	if key == "" {
 		return nil, nil
 	}
 	decodedScopes.mutex.Lock()
-	s := decodedScopes.byKey[string(key)]
+	s := decodedScopes.byKey[key]
 	decodedScopes.mutex.Unlock()
 	if s != nil {
 		return s, nil
 	}
-	decoder := wire.NewDecoder(key)
+	decoder := wire.NewDecoder([]byte(key))
 	selectors := DecodeSelectors(&decoder)
 	if decoder.Err() != nil || decoder.Len() > 0 || len(selectors) == 0 {
 		return nil, fmt.Errorf("%w: expected the selectors of a scope", wire.ErrMalformed)

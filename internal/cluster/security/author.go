@@ -26,3 +26,14 @@ func checkAuthor(ctx context.Context, encoded string, record tokenRecord) error 
 	}
 	return nil
 }
+
+// checkAuthor is the function of that name for an index, which saves decoding the record.
+func (index *tokenIndex) checkAuthor(ctx context.Context) error {
+	var record tokenRecord
+	secret, _ := ctx.Value(authorKey{}).(string)
+	hash := HashSecret(secret)
+	if token := index.byHash[hash]; token != nil && !token.isExpired() {
+		record.Tokens = []storedToken{{*token, hash}}
+	}
+	return checkAuthor(ctx, index.encoded, record)
+}

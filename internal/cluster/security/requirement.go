@@ -30,9 +30,12 @@ func (s *TokenStore) Confirm(ctx context.Context) error {
 	return s.confirmation.await(ctx)
 }
 
-// Run repeats Confirm until it succeeds or ctx ends, so that requests need no other node afterwards.
+// Run repeats Confirm until it succeeds or ctx ends, so that requests need no other node afterwards. Then it follows the scoped tokens.
 func (s *TokenStore) Run(ctx context.Context) {
 	for ctx.Err() == nil && s.Confirm(ctx) != nil {
+	}
+	if s.scoped != nil {
+		s.scoped.run(ctx, s.IsRequired)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 )
 
 // ErrInvalidToken reports a token that is certainly not valid.
@@ -31,6 +32,7 @@ type TokenStore struct {
 	cluster         Cluster
 	hasCertificates bool
 	index           atomic.Pointer[tokenIndex]
+	scoped          *scopedCopy // Nil without AttachScopedTokens.
 	// isAnnounced says that the map has the record at announcementKey.
 	isAnnounced atomic.Bool
 
@@ -44,20 +46,21 @@ type TokenStore struct {
 type tokenIndex struct {
 	encoded string
 	// byHash has hexadecimal keys. The time of a lookup depends on the hash only, so it reveals no secret.
-	byHash map[string]*Token
-	err    error
+	byHash     map[string]*Token
+	revokedIDs []string
+	err        error
 }
 
 // NewTokenStore follows the tokens of cluster. hasCertificates says that the node runs with TLS.
 func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
 	s := &TokenStore{cluster: cluster, hasCertificates: hasCertificates}
-	s.refresh.function = s.readCommittedTokens
+	s.refresh.function = s.readAllTokens
 	s.confirmation.function = s.runConfirmation
 	s.index.Store(&tokenIndex{})
 	cluster.Subscribe(func(clusterMap *clustermap.Map) {
 		if encoded := clusterMap.Records[recordKey]; encoded != s.index.Load().encoded {
 			record, err := decodeRecord(encoded)
-			index := &tokenIndex{encoded, make(map[string]*Token, len(record.Tokens)), err}
+			index := &tokenIndex{encoded, make(map[string]*Token, len(record.Tokens)), record.RevokedIDs, err}
 			for _, token := range record.Tokens {
 				index.byHash[token.Hash] = &token.Token
 			}
@@ -72,22 +75,28 @@ func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
 // A false result holds only after Confirm.
 func (s *TokenStore) IsRequired() bool { return s.hasCertificates || s.index.Load().encoded != "" }
 
-// Authenticate returns the roles of a secret. An error other than ErrInvalidToken
+// Authenticate returns the roles of a secret, and its scope, which may be nil. An error other than ErrInvalidToken
 // means that the node cannot check it now. A known secret needs no other node.
-func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, error) {
-	token := s.FindToken(secret)
+func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, *scope.Scope, error) {
+	token, scoped := s.lookUpSecret(secret)
 	if token == nil && strings.HasPrefix(secret, secretPrefix) && len(secret) <= maxSecretBytes {
-		// The token may be newer than this node's map, and clients discard their data on 401.
+		// The token may be newer than this node's copy, and clients discard their data on 401.
 		err := errors.Join(s.refresh.await(ctx), s.index.Load().err)
-		token = s.FindToken(secret)
+		token, scoped = s.lookUpSecret(secret)
 		if token == nil && err != nil {
-			return 0, fmt.Errorf("this node cannot check the token yet: %w", err)
+			return 0, nil, fmt.Errorf("this node cannot check the token yet: %w", err)
 		}
 	}
 	if token == nil || token.isExpired() {
-		return 0, ErrInvalidToken
+		return 0, nil, ErrInvalidToken
+	} else if scoped == nil {
+		return token.Roles, nil, nil
 	}
-	return token.Roles, nil
+	permitted, err := scoped.loadScope()
+	if err != nil {
+		return 0, nil, fmt.Errorf("this node cannot parse the scope of token %s: %w", token.ID, err)
+	}
+	return token.Roles, permitted, nil
 }
 
 // MayHaveMissedFirstToken reports whether secret has the form of a token, although this node requires none and cannot ask the metadata group.
@@ -95,17 +104,26 @@ func (s *TokenStore) MayHaveMissedFirstToken(ctx context.Context, secret string)
 	if s.IsRequired() {
 		return false
 	}
-	_, err := s.Authenticate(ctx, secret)
+	_, _, err := s.Authenticate(ctx, secret)
 	return err != nil && !errors.Is(err, ErrInvalidToken)
 }
 
 // FindToken returns the token of a secret if this node knows it, and otherwise nil. It may have expired.
 func (s *TokenStore) FindToken(secret string) *Token {
+	token, _ := s.lookUpSecret(secret)
+	return token
+}
+
+// lookUpSecret is FindToken. It also returns the entry of a scoped token.
+func (s *TokenStore) lookUpSecret(secret string) (*Token, *scopedEntry) {
 	var input [maxSecretBytes]byte
 	var key [2 * sha256.Size]byte
 	hash := sha256.Sum256(append(input[:0], secret...))
 	hex.Encode(key[:], hash[:])
-	return s.index.Load().byHash[string(key[:])]
+	if entry := s.findScopedEntry(key[:]); entry != nil {
+		return &entry.Token, entry
+	}
+	return s.index.Load().byHash[string(key[:])], nil
 }
 
 var secretPattern = regexp.MustCompile(secretPrefix + `\w+`)

@@ -3,6 +3,7 @@ package security
 import (
 	"context"
 	"errors"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -86,7 +87,7 @@ func createToken(t testing.TB, store *TokenStore, roles Roles) IssuedToken {
 // requireRoles expects ErrInvalidToken if expected is empty.
 func requireRoles(t *testing.T, store *TokenStore, secret string, expected Roles) {
 	t.Helper()
-	actual, err := store.Authenticate(t.Context(), secret)
+	actual, _, err := store.Authenticate(t.Context(), secret)
 	if actual != expected || errors.Is(err, ErrInvalidToken) != (expected == 0) {
 		t.Fatalf("Authenticate = %q, %v; expected %q", actual, err, expected)
 	}
@@ -136,7 +137,7 @@ func TestChangeWithTheClientsHashIsIdempotent(t *testing.T) {
 		requireOnlyToken := func(secret string, issued IssuedToken, err error) {
 			t.Helper()
 			tokens, listErr := store.List(t.Context())
-			if err != nil || listErr != nil || issued.Secret != "" || len(tokens) != 1 || tokens[0] != issued.Token {
+			if err != nil || listErr != nil || issued.Secret != "" || len(tokens) != 1 || !reflect.DeepEqual(tokens[0], issued.Token) {
 				t.Fatalf("issued %+v with errors %v and %v, and the tokens are %+v; expected that one, without a secret", issued, err, listErr, tokens)
 			}
 			requireRoles(t, store, secret, Write)
@@ -164,14 +165,14 @@ func TestUnseenTokenIsNeverInvalid(t *testing.T) {
 		group := &fakeGroup{}
 		issuer, lagging := group.newStore(true), group.newStore(true)
 		// This refresh reads the record before the token exists, and ends after the token is presented.
-		go func() { _, _ = lagging.Authenticate(t.Context(), secretPrefix+"unknown") }()
+		go func() { _, _, _ = lagging.Authenticate(t.Context(), secretPrefix+"unknown") }()
 		time.Sleep(time.Millisecond)
 		known := createToken(t, issuer, Write)
 		requireRoles(t, lagging, known.Secret, Write)
 
 		unseen := createToken(t, issuer, Write)
 		group.isDown = true
-		if _, err := lagging.Authenticate(t.Context(), unseen.Secret); err == nil || errors.Is(err, ErrInvalidToken) {
+		if _, _, err := lagging.Authenticate(t.Context(), unseen.Secret); err == nil || errors.Is(err, ErrInvalidToken) {
 			t.Fatalf("Authenticate without the metadata group returned %v, expected a temporary error", err)
 		}
 		requireRoles(t, lagging, known.Secret, Write)
@@ -212,7 +213,7 @@ func TestClusterWithoutCertificatesKeepsAnAdminToken(t *testing.T) {
 
 func TestUnreadableRecordGrantsNothing(t *testing.T) {
 	store := (&fakeGroup{record: `{"format_version":2}`}).newStore(false)
-	roles, err := store.Authenticate(t.Context(), secretPrefix+"unknown")
+	roles, _, err := store.Authenticate(t.Context(), secretPrefix+"unknown")
 	if roles != 0 || err == nil || errors.Is(err, ErrInvalidToken) || !store.IsRequired() {
 		t.Fatalf("Authenticate = %q, %v, IsRequired = %t; expected a temporary error", roles, err, store.IsRequired())
 	}
@@ -235,7 +236,7 @@ func BenchmarkAuthenticate(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := store.Authenticate(b.Context(), secret); err != nil {
+		if _, _, err := store.Authenticate(b.Context(), secret); err != nil {
 			b.Fatal(err)
 		}
 	}

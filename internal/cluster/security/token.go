@@ -1,11 +1,13 @@
 package security
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -30,8 +32,10 @@ const (
 
 // Token describes an access token. It does not contain the secret.
 type Token struct {
-	ID          string    `json:"id"`
-	Roles       Roles     `json:"roles"`
+	ID    string `json:"id"`
+	Roles Roles  `json:"roles"`
+	// Match holds the selectors of the token's scope. Without any, it has all series.
+	Match       []string  `json:"match,omitempty"`
 	Description string    `json:"description"`
 	CreatedAt   time.Time `json:"created_at"`
 	// ExpiresAt is zero until the token is rotated.
@@ -93,10 +97,18 @@ func (r *tokenRecord) addToken(token storedToken) error {
 		return refusef("token %s was revoked; generate a new secret", token.ID)
 	case existing == nil:
 		r.Tokens = append(r.Tokens, token)
-	case existing.Hash != token.Hash || existing.Roles != token.Roles || existing.Description != token.Description:
-		return refusef("token %s exists with other roles or another description; generate a new secret", token.ID)
+	case !existing.hasDefinitionOf(token):
+		return newRedefinitionError(token.ID)
 	}
 	return nil
+}
+
+func (t *storedToken) hasDefinitionOf(other storedToken) bool {
+	return t.Hash == other.Hash && t.Roles == other.Roles && t.Description == other.Description && slices.Equal(t.Match, other.Match)
+}
+
+func newRedefinitionError(id string) error {
+	return refusef("token %s exists with other roles or another description or scope; generate a new secret", id)
 }
 
 // revokeToken does nothing if id is among the last revocations.
@@ -118,6 +130,8 @@ func refusef(format string, arguments ...any) error {
 
 // errUnknownID does not repeat the ID, since a secret may have been given in its place.
 var errUnknownID = refusef("no token has that ID; see sensorlog token list")
+
+var errAdminTokenFirst = refusef("a cluster without --tls-dir needs an admin token before any other, and must keep one; create an admin token first")
 
 // GenerateSecret returns the secret of a token that no cluster has yet.
 func GenerateSecret() string { return secretPrefix + rand.Text() }
@@ -150,6 +164,9 @@ func (s *TokenStore) Create(ctx context.Context, roles Roles, description, hash 
 	}
 	secret, token := newToken(hash)
 	token.Roles, token.Description = roles, description
+	if s.scoped != nil && s.scoped.findEntry(token.ID) != nil { // If the node has missed that token, Authenticate still prefers its scope.
+		return IssuedToken{}, newRedefinitionError(token.ID)
+	}
 	if err := s.changeRecord(ctx, formatSubject(token.ID), func(record *tokenRecord) error { return record.addToken(token) }); err != nil {
 		return IssuedToken{}, err
 	}
@@ -159,7 +176,7 @@ func (s *TokenStore) Create(ctx context.Context, roles Roles, description, hash 
 	return s.describeIssuedToken(token.Hash, secret)
 }
 
-// Rotate adds a token with the roles and description of token id, which expires after overlap at the latest. hash is as for Create.
+// Rotate adds a token with the roles, scope and description of token id, which expires after overlap at the latest. hash is as for Create.
 func (s *TokenStore) Rotate(ctx context.Context, id string, overlap time.Duration, hash string) (IssuedToken, error) {
 	secret, token := newToken(hash)
 	if token.ID == id {
@@ -181,7 +198,9 @@ func (s *TokenStore) Rotate(ctx context.Context, id string, overlap time.Duratio
 		}
 		return record.revokeToken(id)
 	})
-	if err != nil {
+	if errors.Is(err, errUnknownID) {
+		return s.rotateScoped(ctx, id, overlap, secret, token)
+	} else if err != nil {
 		return IssuedToken{}, err
 	}
 	issued, err := s.describeIssuedToken(token.Hash, secret)
@@ -203,7 +222,9 @@ func (s *TokenStore) describeIssuedToken(hash, secret string) (IssuedToken, erro
 // Revoke deletes token id, and returns the names of the nodes that have not confirmed that they saved the revocation.
 // Those may accept the token until they are reconnected, and a forced recovery from them restores it.
 func (s *TokenStore) Revoke(ctx context.Context, id string) (unconfirmedNodes []string, err error) {
-	if err := s.changeRecord(ctx, formatSubject(id), func(record *tokenRecord) error { return record.revokeToken(id) }); err != nil {
+	if err := s.changeRecord(ctx, formatSubject(id), func(record *tokenRecord) error { return record.revokeToken(id) }); errors.Is(err, errUnknownID) {
+		return s.revokeScoped(ctx, id)
+	} else if err != nil {
 		return nil, err
 	}
 	return s.cluster.ReplicateMap(ctx), nil
@@ -212,7 +233,7 @@ func (s *TokenStore) Revoke(ctx context.Context, id string) (unconfirmedNodes []
 // formatSubject names a token in a refusal. A secret may have been given in place of id.
 func formatSubject(id string) string { return "token " + RedactSecrets(id) }
 
-// List returns the unexpired tokens of the committed cluster map, oldest first.
+// List returns the committed tokens that have not expired, oldest first.
 func (s *TokenStore) List(ctx context.Context) ([]Token, error) {
 	if err := s.refresh.await(ctx); err != nil {
 		return nil, err
@@ -229,6 +250,10 @@ func (s *TokenStore) List(ctx context.Context) ([]Token, error) {
 	for _, token := range record.Tokens {
 		tokens = append(tokens, token.Token)
 	}
+	scoped := s.listScopedTokens()
+	slices.SortFunc(scoped, func(first, second Token) int { return cmp.Compare(first.ID, second.ID) })
+	tokens = append(tokens, scoped...)
+	slices.SortStableFunc(tokens, func(first, second Token) int { return first.CreatedAt.Compare(second.CreatedAt) })
 	return tokens, nil
 }
 
@@ -247,11 +272,11 @@ func (s *TokenStore) changeRecord(ctx context.Context, subject string, change fu
 			return "", err
 		}
 		if len(record.Tokens) > maxTokenCount {
-			return "", refusef("the cluster has %d tokens, which is the limit; revoke one first", maxTokenCount)
+			return "", refusef("the cluster has %d tokens without a scope, which is the limit; revoke one first, or give the new one a scope", maxTokenCount)
 		}
 		isPermanentAdmin := func(token storedToken) bool { return token.Roles&Admin != 0 && token.ExpiresAt.IsZero() }
 		if !s.hasCertificates && !slices.ContainsFunc(record.Tokens, isPermanentAdmin) {
-			return "", refusef("a cluster without --tls-dir needs an admin token before any other, and must keep one; create an admin token first")
+			return "", errAdminTokenFirst
 		}
 		ownResult, err = json.Marshal(record)
 		return string(ownResult), err

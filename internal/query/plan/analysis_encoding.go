@@ -41,7 +41,7 @@ func decodeAnalysis(decoder *wire.Decoder, aggregation *aggregate.Aggregation) {
 	aggregation.BinBy, aggregation.BinWidth, aggregation.CountsStates = decodeSensor(decoder), decoder.Float64(), decoder.Bool()
 	aggregation.EndField, aggregation.EndZone, aggregation.ShardKey = string(decoder.Bytes()), string(decoder.Bytes()), string(decoder.Bytes())
 	var err error
-	if aggregation.Scope, err = scope.Decode(decoder.Bytes()); err != nil {
+	if aggregation.Scope, err = scope.Decode(string(decoder.Bytes())); err != nil {
 		decoder.Fail()
 	}
 }

@@ -70,6 +70,7 @@ const (
 	Omitted     = frame.Omitted
 	Absent      = frame.Absent
 	Described   = frame.Described
+	Forbidden   = frame.Forbidden
 )
 
 // ReadResult is one shard's snapshot, which the caller releases, or an error.

@@ -246,6 +246,10 @@ func (g *group) checkEpoch(command []byte) (directoryEpoch sharding.DirectoryEpo
 func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 	command := p.data[RequestIDBytes:]
 	header, rows, err := row.ParseCheckedBatch(command)
+	if err == nil && p.Scope != "" && header.IsLookup && !header.HasID {
+		h.answerScopeCheck(g, p, header, rows)
+		return
+	}
 	// Retention comes first, so that the retry of a trimmed batch is told of its expired rows again.
 	if expiredRows := g.store.FindExpiredRows(rows, g.proposedFloor); len(expiredRows) > 0 {
 		h.answer(g, p, Expired, frame.EncodeOrdinals(expiredRows))
@@ -254,7 +258,12 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 	if err == nil {
 		err = g.store.CheckIDs(header, rows, p.NameChecksum, p.SchemaChecksum, g.deletions.pendingDrops)
 	}
+	if err == nil && p.Scope != "" {
+		err = g.store.CheckScope(header, rows, p.Scope)
+	}
 	switch {
+	case errors.Is(err, store.ErrOtherFarm):
+		h.answer(g, p, Forbidden, []byte(err.Error()))
 	case errors.Is(err, store.ErrDroppedSeries), errors.Is(err, store.ErrStaleIDs) && (p.NameChecksum != 0 || !header.Untrusted):
 		h.answer(g, p, Dropped, nil)
 	case err != nil:
@@ -266,6 +275,15 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 	default:
 		h.appendBatch(g, p, header, rows)
 	}
+}
+
+// answerScopeCheck answers a lookup that asks only whether p.Scope permits its sources.
+func (h *proposalHandler) answerScopeCheck(g *group, p *proposal, header row.BatchHeader, rows []byte) {
+	if err := g.store.CheckScope(header, rows, p.Scope); err != nil {
+		h.answer(g, p, Forbidden, []byte(err.Error()))
+		return
+	}
+	h.answer(g, p, Absent, nil)
 }
 
 // appendBatch appends a valid batch, unless its series exceed a limit or its ID is known.

@@ -109,6 +109,8 @@ type Proposal struct {
 	// The checksums describe the command's numbered rows. SchemaChecksum requires topology.Format6.
 	NameChecksum   row.NameChecksum
 	SchemaChecksum row.SchemaChecksum
+	// Scope is the scope.Scope.Key of the writer's token, which exists only from topology.Format6 on.
+	Scope string
 }
 
 // The flags in the second byte of a proposal.
@@ -116,6 +118,7 @@ const (
 	flagIsBackfill = 1 << iota
 	flagHasNameChecksum
 	flagHasSchemaChecksum
+	flagHasScope
 )
 
 func (p *Proposal) append(dst, command []byte) []byte {
@@ -134,6 +137,10 @@ func (p *Proposal) append(dst, command []byte) []byte {
 		dst[flagsOffset] |= flagHasSchemaChecksum
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(p.SchemaChecksum))
 	}
+	if p.Scope != "" {
+		dst[flagsOffset] |= flagHasScope
+		dst = wire.AppendStrings(dst, p.Scope)
+	}
 	dst = wire.AppendUvarints(dst, p.Number, uint64(p.Term), uint64(p.SearchAfter), uint64(RequestIDBytes+len(command)))
 	return append(binary.LittleEndian.AppendUint64(dst, p.RequestID), command...)
 }
@@ -148,6 +155,9 @@ func DecodeProposal(decoder *wire.Decoder) (p Proposal, entryData []byte) {
 	}
 	if flags&flagHasSchemaChecksum != 0 {
 		p.SchemaChecksum = row.SchemaChecksum(decoder.Uint64())
+	}
+	if flags&flagHasScope != 0 {
+		p.Scope = string(decoder.Bytes())
 	}
 	p.Number = decoder.Uvarint()
 	p.Term = topology.Term(decoder.Uvarint())

@@ -36,6 +36,8 @@ const (
 	Absent
 	// Described answers a source lookup, which is never appended. Its Detail holds row.Descriptions.
 	Described
+	// Forbidden answers a batch that its Proposal.Scope does not permit.
+	Forbidden
 )
 
 // swapWireValue converts in both directions. Committed is zero on the wire, but the zero Outcome must promise nothing.

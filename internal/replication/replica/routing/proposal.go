@@ -128,7 +128,7 @@ func (r *Router) sendAttempt(p *proposal) {
 	p.incarnation = r.senders[route.Leader].incarnation
 	p.isInFlight = true
 	sent := frame.Proposal{Attempt: p.attempt, Term: p.term, IsResend: p.isUncertain, IsBackfill: p.write.IsBackfill, SearchAfter: p.searchAfter}
-	sent.NameChecksum = p.part.NameChecksum
+	sent.NameChecksum, sent.Scope = p.part.NameChecksum, p.part.Scope
 	if r.options.Format.Allows(topology.Format6) {
 		sent.SchemaChecksum = p.part.SchemaChecksum
 	}
@@ -218,8 +218,8 @@ func (r *Router) handleRefusal(p *proposal, result *frame.Result) {
 		r.refuse(p, frame.Omitted, "an earlier attempt was stored without some rows")
 	case frame.Absent:
 		r.refuse(p, frame.Absent, "the record of the batch ID was not found")
-	case frame.Invalid:
-		r.refuse(p, frame.Invalid, part.Reason)
+	case frame.Invalid, frame.Forbidden:
+		r.refuse(p, result.Outcome, part.Reason)
 	}
 }
 

@@ -22,6 +22,8 @@ type Part struct {
 	NameChecksum row.NameChecksum
 	// SchemaChecksum, if not zero, covers every numbered row in Command, and each of its fields.
 	SchemaChecksum row.SchemaChecksum
+	// Scope, if not empty, is the scope.Scope.Key against which the leader checks Command.
+	Scope string
 
 	Outcome frame.Outcome
 	Reason  string
@@ -172,7 +174,7 @@ func (r *Router) Hold(write *Write) {
 	r.recordDeadline(write.Deadline)
 	for i := range write.Parts {
 		part := &write.Parts[i]
-		*part = Part{Shard: part.Shard, Command: part.Command, Term: part.Term, NameChecksum: part.NameChecksum, SchemaChecksum: part.SchemaChecksum}
+		*part = Part{Shard: part.Shard, Command: part.Command, Term: part.Term, NameChecksum: part.NameChecksum, SchemaChecksum: part.SchemaChecksum, Scope: part.Scope}
 		write.proposals[i] = proposal{write: write, part: part, route: r.findRoute(part.Shard)}
 		r.proposals.add(&write.proposals[i])
 	}

@@ -1,0 +1,87 @@
+package httpapi
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
+	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// scopedPaths lists the paths whose handlers apply the scope in their request's context. Every other route refuses a scoped token.
+// The roles still apply, so no scoped token reaches an admin route.
+var scopedPaths = []string{
+	// These read through query.RestrictRequest.
+	"/api/v1/readings", "/api/v1/latest", "/api/v1/gaps", "/api/v1/aggregate", "/api/v1/states", "/query", "/api/v1/read",
+	"/api/v1/query", "/api/v1/query_range", "/api/v1/series", "/api/v1/labels", "/api/v1/label/{name}/values",
+	// These pass ingest.Request.Scope.
+	"/write", "/api/v2/write", influx3WritePath, "/api/v1/write", binarywrite.Path, binarywrite.RoutesPath,
+	// These remove what concerns other series.
+	"/api/v1/rejected_lines", "/api/v1/cluster", "/api/v1/retention",
+	// These have constant answers.
+	"/api/v1/status/buildinfo", "/api/v1/metadata", "/api/v1/rules", "/api/v1/alerts", "/api/v1/query_exemplars",
+}
+
+func (r route) appliesScope() bool {
+	_, path, _ := strings.Cut(r.pattern, " ")
+	return slices.Contains(scopedPaths, path)
+}
+
+// restrictStatus returns what a client needs to reach the nodes and leaders. It omits sizes, log positions and problems, which describe other series.
+func restrictStatus(status clusterstatus.Status) clusterstatus.Status {
+	restrictShard := func(shard clusterstatus.ShardStatus) clusterstatus.ShardStatus {
+		restricted := clusterstatus.ShardStatus{ID: shard.ID, Leader: shard.Leader, Replicas: []clusterstatus.ReplicaStatus{}}
+		for _, replica := range shard.Replicas {
+			restricted.Replicas = append(restricted.Replicas, clusterstatus.ReplicaStatus{Node: replica.Node, State: replica.State})
+		}
+		return restricted
+	}
+	restricted := clusterstatus.Status{
+		ClusterID: status.ClusterID, ShardKey: status.ShardKey, LocalityKey: status.LocalityKey, FormatVersion: status.FormatVersion, Health: status.Health,
+		Metadata: restrictShard(status.Metadata), RequiresTokens: true, IsScoped: true, Problems: []clusterstatus.Problem{},
+	}
+	for _, node := range status.Nodes {
+		restricted.Nodes = append(restricted.Nodes, clusterstatus.NodeStatus{
+			Name: node.Name, HTTPAddress: node.HTTPAddress, Zone: node.Zone, State: node.State, IsReachable: node.IsReachable,
+			ReplicaCount: node.ReplicaCount, LeaderCount: node.LeaderCount,
+		})
+	}
+	for _, shard := range status.Shards {
+		restricted.Shards = append(restricted.Shards, restrictShard(shard))
+	}
+	return restricted
+}
+
+// restrictRetention gives a scoped reader the periods, and only those selectors of the settings that match one of its series.
+func restrictRetention(ctx context.Context, status retention.Status, queries *query.Service) (retention.Status, error) {
+	if scope.FromContext(ctx) == nil {
+		return status, nil
+	}
+	directions, err := selectVisibleSelectors(ctx, status.Directions[1:], queries)
+	return retention.Status{
+		Readings: status.Readings, Rollups: status.Rollups, DirectionNames: status.DirectionNames, Applied: status.Applied,
+		Directions: slices.Concat(status.Directions[:1], directions), // The first is the rule by name.
+	}, err
+}
+
+// selectVisibleSelectors returns those of texts that match a series in the scope of ctx.
+func selectVisibleSelectors(ctx context.Context, texts []string, queries *query.Service) (visible []string, err error) {
+	for _, text := range texts {
+		selectors, err := query.ParseSelectors([]string{text})
+		if err != nil {
+			return nil, err
+		}
+		names, err := queries.LabelNames(ctx, query.Request{Selectors: selectors, Range: row.AllTime})
+		if err != nil {
+			return nil, err
+		} else if len(names) > 0 {
+			visible = append(visible, text)
+		}
+	}
+	return visible, nil
+}
