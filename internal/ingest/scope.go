@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 	"unsafe"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
@@ -46,6 +48,7 @@ type namedSources map[sharding.Key][]byte
 
 func (s namedSources) addRow(layout sharding.Layout, named row.Row) {
 	sourceKey, _ := named.Names()
+	layout.LocalityKey = scope.FindFarmKey(layout)
 	if key := layout.FindKey(sourceKey); key.Turbine != 0 && key.Farm != 0 {
 		s[key] = sourceKey
 	}
@@ -55,7 +58,7 @@ func (s namedSources) addRow(layout sharding.Layout, named row.Row) {
 func (r *requestState) checkParsedScope() error {
 	if r.scopeViolation != nil {
 		return r.scopeViolation
-	} else if r.scope == nil || len(r.unroutedRows) == 0 {
+	} else if r.scope == nil || len(r.namedHashes) == 0 {
 		return nil
 	}
 	sources := namedSources{}
@@ -128,14 +131,10 @@ func (r *requestState) checkFarms(sources namedSources) error {
 	}
 }
 
-// buildFarmChecks returns a lookup without a batch ID for each shard that has a turbine of sources. It assigns no turbine.
+// buildFarmChecks returns a lookup without a batch ID for each shard that has a turbine of sources.
 func (r *requestState) buildFarmChecks(sources namedSources) (checks []replica.Part, err error) {
-	var turbines []sharding.NameHash
-	var sourceKeys [][]byte
-	for key, sourceKey := range sources {
-		turbines, sourceKeys = append(turbines, key.Turbine), append(sourceKeys, sourceKey)
-	}
-	routes, _, err := r.writer.router.LookUpTurbines(turbines, r.deadline)
+	sourceKeys := slices.Collect(maps.Values(sources))
+	routes, err := r.lookUpRoutes(sourceKeys)
 	if err != nil {
 		return nil, rejectRequest(err)
 	}
@@ -152,6 +151,24 @@ func (r *requestState) buildFarmChecks(sources namedSources) (checks []replica.P
 		checks[index].Command = row.AppendNamedRow(checks[index].Command, sourceKeys[ordinal], 0, row.NamedField{Name: "check", Value: row.StringValue(nil)})
 	}
 	return checks, nil
+}
+
+// lookUpRoutes returns the route of the turbine of each source key, which has sharding.NoShard if it is new. It assigns none.
+func (r *requestState) lookUpRoutes(sourceKeys [][]byte) (routes []sharding.Route, err error) {
+	layout, router := r.writer.layout, r.writer.router
+	var turbines []sharding.NameHash
+	for _, sourceKey := range sourceKeys {
+		if layout.HasDirectory() {
+			turbines = append(turbines, layout.FindKey(sourceKey).Turbine)
+			continue
+		}
+		destination := layout.HashSource(sourceKey)
+		routes = append(routes, sharding.Route{Destination: destination, Epoch: router.LoadEpoch(destination.Shard)})
+	}
+	if layout.HasDirectory() {
+		routes, _, err = router.LookUpTurbines(turbines, r.deadline)
+	}
+	return routes, err
 }
 
 // resolveDemands answers a client's request for routes. It has only hashes, which a scope can check against its lists of values.

@@ -29,10 +29,15 @@ const (
 	reuseWindow = 5 * time.Minute
 )
 
+// Selector matches every series that a Recorder writes.
+const Selector = `{site="test"}`
+
 // Options configures a Recorder.
 type Options struct {
-	URLs                []string
-	Credentials         apiclient.Credentials
+	URLs        []string
+	Credentials apiclient.Credentials
+	// ScopedToken, if not empty, replaces the token of Credentials for reads and writes. It must have the scope Selector.
+	ScopedToken         string
 	Seed                uint64 // Must differ from that of any earlier run on the cluster.
 	GroupCount          int    // Default 16.
 	OperationsPerSecond int    // Default 300. An operation is one to several requests.
@@ -50,13 +55,13 @@ type lane struct {
 
 // Recorder runs the workload and records it.
 type Recorder struct {
-	client             *apiclient.Client
-	binaryClients      binaryClients
-	closeBinaryClients func()
-	startTime          time.Time
-	stop               func()
-	operations         sync.WaitGroup
-	areDeletionsPaused atomic.Bool
+	client, adminClient *apiclient.Client
+	binaryClients       binaryClients
+	closeBinaryClients  func()
+	startTime           time.Time
+	stop                func()
+	operations          sync.WaitGroup
+	areDeletionsPaused  atomic.Bool
 
 	mutex             sync.Mutex
 	history           History
@@ -69,6 +74,8 @@ type Recorder struct {
 
 // Start begins the workload. Call Finish or Abort to end it.
 func Start(options Options) (*Recorder, error) {
+	adminClient := options.Credentials.NewClient(requestTimeout)
+	options.Credentials.Token = cmp.Or(options.ScopedToken, options.Credentials.Token)
 	clients, err := openBinaryClients(options)
 	if err != nil {
 		return nil, err
@@ -76,6 +83,7 @@ func Start(options Options) (*Recorder, error) {
 	stopped := make(chan struct{})
 	r := &Recorder{
 		client:             options.Credentials.NewClient(requestTimeout),
+		adminClient:        adminClient,
 		binaryClients:      clients,
 		closeBinaryClients: sync.OnceFunc(clients.close),
 		startTime:          time.Now(),
@@ -233,7 +241,7 @@ func (r *Recorder) deleteRange(random *rand.Rand, group int) {
 	deletion := Deletion{Group: group, FirstBatch: center - random.IntN(200), EndBatch: center + 1 + random.IntN(100)}
 	r.callNode(random, nil, []Part{{Group: group}}, true, func(url string) {
 		deletion.URL, deletion.Call = url, r.Now()
-		deletion.Result = r.client.Delete(url, apiclient.Query{
+		deletion.Result = r.adminClient.Delete(url, apiclient.Query{
 			Selector: deletableField + formatSelector(r.history.Seed, "ledger", group, deletion.FirstBatch%2 == 0),
 			Start:    getLedgerTime(deletion.FirstBatch), End: getLedgerTime(deletion.EndBatch),
 		})

@@ -85,7 +85,8 @@ func (f *scopeFixture) requireAnswer(expected int, token, call, body string, hea
 func (f *scopeFixture) describeState() string {
 	lines := strings.Split(f.requireAnswer(http.StatusOK, f.admin, "GET /api/v1/readings?format=line&"+matchAll, ""), "\n")
 	slices.Sort(lines)
-	return strings.Join(lines, "\n") + f.requireAnswer(http.StatusOK, f.admin, "GET /api/v1/directory", "")
+	_, directory := f.sendRequest(f.Nodes[0], f.admin, "GET /api/v1/directory", "") // A cluster of one shard has none.
+	return strings.Join(lines, "\n") + directory
 }
 
 var matchAll = encodeParameters("match[]", `{__name__=~".+"}`)
@@ -225,7 +226,12 @@ func requireForbidden(t *testing.T, err error) {
 }
 
 func TestWriteOutsideTheScopeStoresNothing(t *testing.T) {
-	f := startClusterWithAdmin(t, harness.Options{})
+	t.Run("with a directory", func(t *testing.T) { checkWritesOutsideTheScope(t, harness.Options{}) })
+	t.Run("without a directory", func(t *testing.T) { checkWritesOutsideTheScope(t, harness.Options{Flags: []string{"--locality-key="}}) })
+}
+
+func checkWritesOutsideTheScope(t *testing.T, options harness.Options) {
+	f := startClusterWithAdmin(t, options)
 	farmToken, fieldToken := f.createScopedToken(`{farm="f1"}`), f.createScopedToken(`power{farm="f1"}`)
 	const own, other = "turbine,farm=f1,turbine=t1 power=1,pitch=1 1000000000\n", "turbine,farm=f2,turbine=t2 power=1 1000000000\n"
 	for range 2 { // The node then has each spelling in its cache.

@@ -147,7 +147,8 @@ func startWorkload(t *testing.T, cluster *harness.Cluster, loadOptions load.Opti
 		loadOptions.URLs = cluster.URLs()
 	}
 	loadOptions.Credentials = cluster.Credentials
-	recorder, err := history.Start(history.Options{URLs: cluster.URLs(), Credentials: cluster.Credentials, Seed: loadOptions.Seed, ChecksLatency: true})
+	scopedToken := cluster.CreateScopedToken(history.Selector)
+	recorder, err := history.Start(history.Options{URLs: cluster.URLs(), Credentials: cluster.Credentials, ScopedToken: scopedToken, Seed: loadOptions.Seed, ChecksLatency: true})
 	requireNoError(t, err)
 	w := &workload{
 		t:          t,

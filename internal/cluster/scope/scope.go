@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
@@ -100,6 +101,9 @@ func (s *Scope) matchSeries(sourceKey []byte, field string, checksField bool) bo
 	}
 	return false
 }
+
+// FindFarmKey returns the tag that names a turbine's farm. A cluster without a directory has no locality key, and uses its default.
+func FindFarmKey(layout sharding.Layout) string { return cmp.Or(layout.LocalityKey, "farm") }
 
 type contextKey struct{}
 

@@ -33,11 +33,11 @@ const (
 // Token describes an access token. It does not contain the secret.
 type Token struct {
 	ID    string `json:"id"`
-	Roles Roles  `json:"roles"`
+	Roles Roles  `json:"roles,omitzero"`
 	// Match holds the selectors of the token's scope. Without any, it has all series.
 	Match       []string  `json:"match,omitempty"`
 	Description string    `json:"description"`
-	CreatedAt   time.Time `json:"created_at"`
+	CreatedAt   time.Time `json:"created_at,omitzero"`
 	// ExpiresAt is zero until the token is rotated.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }

@@ -53,7 +53,8 @@ func containsRow(permitted *scope.Scope, names *catalog.Catalog, numbered row.Ro
 // checkFarm accepts a source key if its turbine has no farm yet, has that of the key, or has one that the writer may write.
 func (s *Store) checkFarm(names *catalog.Catalog, key []byte, permitted *scope.Scope) error {
 	layout := s.shared.options.Layout
-	turbine, farm := row.FindLabel(key, layout.ShardKey), row.FindLabel(key, layout.LocalityKey)
+	farmKey := scope.FindFarmKey(layout)
+	turbine, farm := row.FindLabel(key, layout.ShardKey), row.FindLabel(key, farmKey)
 	if _, isDefined := names.LookupSource(key); isDefined && len(names.Dropped()) == 0 || len(turbine) == 0 || len(farm) == 0 {
 		return nil
 	}
@@ -61,7 +62,7 @@ func (s *Store) checkFarm(names *catalog.Catalog, key []byte, permitted *scope.S
 	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, layout.ShardKey, string(turbine))}
 	names.Select([][]*labels.Matcher{selector}, func(selection catalog.Selection) bool {
 		otherKey := names.SourceKey(selection.Source)
-		otherFarm := row.FindLabel(otherKey, layout.LocalityKey)
+		otherFarm := row.FindLabel(otherKey, farmKey)
 		if len(otherFarm) == 0 {
 			return true
 		}
@@ -69,7 +70,7 @@ func (s *Store) checkFarm(names *catalog.Catalog, key []byte, permitted *scope.S
 		return isRefused
 	})
 	if isRefused {
-		return fmt.Errorf("%s %.64q belongs to another %s than %.64q: %w", layout.ShardKey, turbine, layout.LocalityKey, farm, ErrOtherFarm)
+		return fmt.Errorf("%s %.64q belongs to another %s than %.64q: %w", layout.ShardKey, turbine, farmKey, farm, ErrOtherFarm)
 	}
 	return nil
 }
