@@ -20,7 +20,7 @@ Two of the starting rules were replaced:
 - **Final rollups stay local.** The rule had them uploaded before an exchange removes their readings. Instead, a replica installs the new stub only once it has them, from its own work or a peer,
   and the old object stays until every member has done so. Tiering them is still open, and matters for decades of rollups.
 - **The survivor of a forced recovery adopts no published replacement.** A replacement may cover entries beyond the survivor's log, and cannot be cut. So no object is deleted while a member lacks its replacement.
-  That leaves a survivor on a disk copy older than the grace period. The published lists, not a read of the cluster map, keep another history from deleting: a copy of the cluster on old disks has the same epoch, and a map of its own.
+  A survivor on a disk copy older than the grace period rebuilds its objects instead (below). The published lists, not a read of the cluster map, keep another history from deleting: a copy of the cluster on old disks has the same epoch, and a map of its own.
 
 ## What the simulation found
 
@@ -31,6 +31,21 @@ Two of the starting rules were replaced:
 | A member without the stub of a replaced object fetched it just before its deletion (seed 94) | A member must also have the replacing listing |
 
 Found by reasoning: a follower that merges its last readings with the empty segments after them holds a segment that no object ever covers. With tiering on, trailing empty segments merge only with each other.
+
+## What an independent test found
+
+A second model tested the promises on real processes. Both losses below failed a new test in `test/lifecycle/tiering_old_disk_test.go` before their fix.
+
+| Fault | Fix |
+|---|---|
+| A copy of the cluster with `--grace 1s` removed the original's published list as expired, and then its objects | A name holds the end of its writer's grace period, in place of its creation time. A changed list is published at once, not after 10 minutes |
+| The survivor of a forced recovery on an old disk had lost every object that was since rewritten. One deleted series rewrites all of them | It rebuilds the object from its stub and the blocks of the published replacement |
+| A listed object that was lost before the leader had its stub kept the local segments, the only copy, from being uploaded again | Such a listing covers nothing |
+
+Listing the replacement itself was rejected: after a merge it covers entries beyond the survivor's log, whose series IDs the survivor assigns anew. The stub has what is needed to cut it: each source's time range and fields.
+Within one epoch nothing is rebuilt, because a rollback and a copy look alike, and a copy's deletions and writes would silently enter the original.
+
+With a grace period of 30 s, each run of `TestRandomFaults` with tiering deletes 18 to 31 objects. It deleted none before.
 
 ## Measurements
 

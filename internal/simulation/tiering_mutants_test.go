@@ -42,10 +42,10 @@ var tieringMutants = []mutant{
 		{"storage/store/tiering/worker.go", "unlisted != nil {", "unlisted != nil && false {"},
 	}},
 	{"restored cluster keeps its source's list", "storage/store.TestListingsOfAnotherClusterDoNotCount", false, []substitution{
-		{"storage/store/manifest/listings.go", "IsOfCluster(listing, clusterID) && ", ""},
+		{"storage/store/manifest/listings.go", "return !IsOfCluster(listing, clusterID)", "return false"},
 	}},
 	{"replaced object has no grace period", "simulation.TestReplacedObjectStaysForTheGracePeriod", false, []substitution{
-		{"storage/store/tiering/collect.go", "c.findReplacement(ordinal).UploadSeconds <= c.expirySeconds", "ordinal >= 0"},
+		{"storage/store/tiering/collect.go", "c.findReplacement(ordinal).UploadSeconds < c.now.Add(-c.settings.Grace).Unix()", "ordinal >= 0"},
 	}},
 	{"deletion ignores an absent member", "simulation.TestSurvivorOfAForcedRecoveryFindsItsObjects", false, []substitution{
 		{"replication/replica/tiering.go", "return tiering.Stubs{}, false", "return tiering.Stubs{DurableIndex: math.MaxUint64}, true"},
@@ -54,10 +54,16 @@ var tieringMutants = []mutant{
 		{"storage/store/tiering/collect.go", " || hasStub || ", " || hasStub && false || "},
 	}},
 	{"deletion ignores published lists", "simulation.TestAnotherHistoryKeepsItsObjects", false, []substitution{
-		{"storage/store/tiering/collect.go", "isClaimed[name] = true", "isClaimed[name] = false"},
+		{"storage/store/tiering/collect.go", "isClaimed[listing.URL] = true", "isClaimed[listing.URL] = false"},
 	}},
 	{"list of another history expires", "simulation.TestAnotherHistoryKeepsItsObjects", false, []substitution{
 		{"storage/store/tiering/collect.go", "return !isKnown", "return !isKnown && false"},
+	}},
+	{"list expires by its reader's grace period", "simulation.TestCopyWithShortGracePeriodKeepsTheObjectsOfTheOriginal", false, []substitution{
+		{"storage/store/tiering/names.go", "w.Now().Add(settings.Grace).Unix()", "w.Now().Unix()"},
+	}},
+	{"rebuilt object has series of the other history", "simulation.TestSurvivorOnAnOldDiskRebuildsDeletedObjects", false, []substitution{
+		{"storage/store/merge/substitute.go", "if kept = segment.NoTime; isFound {", "if isFound {"},
 	}},
 	{"leader collects beside a pending listing", "simulation.TestUploadStaysWhileItsListingIsPending", false, []substitution{
 		{"storage/store/tiering/worker.go", "request.Term != 0 && !request.HasPendingListing && ", "request.Term != 0 && "},

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/objectstore/objectstoretest"
@@ -274,7 +276,9 @@ func TestAnotherHistoryKeepsItsObjects(t *testing.T) {
 		s.runFor(scenarioGrace)
 		foreignURL := first.URL[:len(first.URL)-16] + strings.Repeat("0", 16)
 		s.objects.bucket.Set(foreignURL+segment.ObjectSuffix, []byte("readings"))
-		list := fmt.Appendf(nil, "%s\n%s\n", first.URL[strings.LastIndexByte(first.URL, '/')+1:], foreignURL[strings.LastIndexByte(foreignURL, '/')+1:])
+		foreign := *first
+		foreign.URL, foreign.First, foreign.Last = foreignURL, first.Last+1, first.Last+1
+		list := segment.AppendListings(nil, []*segment.Listing{first, &foreign})
 		s.objects.bucket.Set(fmt.Sprintf("%s.%d-%x.list", foreignURL, len(list), xxh3.Hash128(list).Bytes()), list)
 		s.deleteDays(0, 1)
 		s.awaitReplacement(first)
@@ -387,5 +391,74 @@ func TestUploadStaysWhileItsListingIsPending(t *testing.T) {
 			return nil
 		}
 		s.tierEverything(s.model) // The model checks that each listed object exists.
+	})
+}
+
+// All nodes return on old disks with a short grace period, as a copy of the cluster does. The original's list has no object that they lack.
+func TestCopyWithShortGracePeriodKeepsTheObjectsOfTheOriginal(t *testing.T) {
+	runTieredScenario(t, 3, func(s *scenario, first *segment.Listing) {
+		s.objects.grace = time.Hour
+		s.enableTiering(0)
+		s.runFor(scenarioGrace)
+		s.objects.grace = time.Millisecond
+		s.enableTiering(0)
+		s.restartAll()
+		s.deleteDays(0, 1)
+		s.awaitReplacement(first)
+		s.runFor(4 * scenarioGrace)
+		if !s.hasObject(first) {
+			s.fail("an object was removed within the grace period of the list that has it")
+		}
+	})
+}
+
+// Only the local segments have the readings of an object that is lost before any replica has its stub.
+func TestObjectThatIsLostBeforeItsStubIsFetchedIsUploadedAgain(t *testing.T) {
+	runTieredScenario(t, 3, func(s *scenario, _ *segment.Listing) {
+		lostURL := ""
+		s.objects.beforeRequest = func(_ *node, operation objectstoretest.Operation, url string) error {
+			// The last request of an upload is the read of the stub's body.
+			if stem, isBody := strings.CutSuffix(url, segment.StubBodySuffix); isBody && operation == objectstoretest.OperationRead && lostURL == "" {
+				lostURL = stem + segment.ObjectSuffix
+			}
+			if url == lostURL && operation == objectstoretest.OperationRead {
+				return fs.ErrNotExist
+			}
+			return nil
+		}
+		s.commit(s.newReading(10 * slotsPerDay))
+		s.tierEverything(s.model)
+		if s.requireQuery(readingsQuery, s.a, s.b, s.c); lostURL == "" {
+			s.fail("no object was lost")
+		}
+	})
+}
+
+// After the copy of c's disk, its object merges with later ones, which have readings and series that the survivor's log lacks.
+func TestSurvivorOnAnOldDiskRebuildsDeletedObjects(t *testing.T) {
+	runTieredScenario(t, 3, func(s *scenario, first *segment.Listing) {
+		writeField := func(name string, slot int) {
+			s.commit(s.newBatch(true, s.shards, &request{lines: []line{{slot: slot, fields: []row.NamedField{{Name: name, Value: row.IntValue(1)}}}}}))
+		}
+		s.c.stop(false)
+		old := s.c.copyDisk(s.c.witness)
+		s.c.start()
+		for slot := 5 * slotsPerDay; s.hasObject(first); slot++ {
+			writeField("abandoned", slot%slotsPerDay)
+			s.commit(s.newReading(slot))
+			s.tierEverything(s.model)
+			s.runFor(time.Second)
+		}
+		s.setIsolated(s.c, true)
+		s.c.restoreDisk(old, false)
+		s.c.start()
+		s.keepOnlyC()
+		writeField("recovered", 6*slotsPerDay) // It gets the index of the abandoned field.
+		if !s.runUntil(healTimeout, func() bool { return s.runQuery(s.c, readingsQuery) == nil }) {
+			s.fail("the survivor cannot read: %v", s.runQuery(s.c, readingsQuery))
+		}
+		s.runFor(4 * scenarioGrace)
+		s.requireQuery(readingsQuery, s.c)
+		s.requireQuery(aggregateQuery, s.c)
 	})
 }

@@ -103,6 +103,8 @@ type ObjectStore struct {
 	proxy  *httptest.Server
 	target atomic.Pointer[url.URL]
 	faults atomic.Pointer[ObjectFaults]
+
+	deletedSegmentCount atomic.Int64
 }
 
 // NewObjectStore starts the proxy, so that the options of a cluster can name it. Start then adds the server.
@@ -113,6 +115,13 @@ func NewObjectStore(t *testing.T) *ObjectStore {
 	forwarder.Rewrite = func(request *httputil.ProxyRequest) {
 		request.SetURL(s.target.Load())
 		request.Out.Host = request.In.Host // The signature covers it.
+	}
+	forwarder.ModifyResponse = func(response *http.Response) error {
+		if request := response.Request; request.Method == http.MethodDelete && response.StatusCode == http.StatusNoContent &&
+			request.URL.RawQuery == "" && strings.HasSuffix(request.URL.Path, ".segment") {
+			s.deletedSegmentCount.Add(1)
+		}
+		return nil
 	}
 	s.proxy = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { s.serve(forwarder, response, request) }))
 	t.Cleanup(func() {
@@ -141,6 +150,9 @@ func (s *ObjectStore) Start(t *testing.T, cluster *Cluster) {
 		}
 	}
 }
+
+// CountDeletedSegments returns the number of successful requests that deleted the object of a segment.
+func (s *ObjectStore) CountDeletedSegments() int64 { return s.deletedSegmentCount.Load() }
 
 // SetFaults applies to later requests, and ends the stalled ones.
 func (s *ObjectStore) SetFaults(faults ObjectFaults) { s.faults.Store(&faults) }

@@ -219,11 +219,11 @@ func TestTieringToDirectories(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Shards: shardCount, Flags: smallSegments})
 	node := cluster.Nodes[0]
 	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
-	requireOutput(t, node, "Every node can", "tiering", "set", "file://"+first, "--after", "0s")
+	requireOutput(t, node, "Every node can", "tiering", "set", "file://"+first, "--after", "0s", "--grace", "1s")
 	requireWrite(t, cluster, node, buildDay("power", 5))
 	requireOutput(t, node, "backlog: 0 B", "tiering", "run")
 
-	requireOutput(t, node, "Every node can", "tiering", "set", "file://"+second, "--after", "0s")
+	requireOutput(t, node, "stay for 1s", "tiering", "set", "file://"+second, "--after", "0s", "--grace", "1s")
 	if err := os.Rename(second, second+".unmounted"); err != nil {
 		t.Fatal(err)
 	}
@@ -243,7 +243,6 @@ func TestTieringToDirectories(t *testing.T) {
 		requireReadingCount(t, cluster, reader, "power", 2*turbineCount*readingsPerDay)
 	}
 
-	requireOutput(t, node, "stay for 1s", "tiering", "set", "file://"+second, "--after", "0s", "--grace", "1s")
 	requireOutput(t, node, "", "delete", "power", "--end", formatMidnight(4), "--confirm")
 	cluster.WaitUntil("the objects of the deleted day are gone", func() error {
 		if sizeBytes := sumSegmentBytes(first); sizeBytes > 0 {

@@ -335,7 +335,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 	}
 	stopTiering()
 	if objects != nil {
-		requireTieredData(t, cluster)
+		requireTieredData(t, cluster, objects)
 	}
 	backups.verifyRestores()
 	finishDashboards(t, cluster, s.dashboards)

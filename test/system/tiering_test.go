@@ -16,12 +16,16 @@ import (
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
-const tieredBytesMetric = "sensorlog_tiering_remote_bytes"
+const (
+	tieredBytesMetric = "sensorlog_tiering_remote_bytes"
+	// tieringGrace lets the leaders delete replaced objects during the faults.
+	tieringGrace = "30s"
+)
 
 // startTiering turns tiering on for writes of any age, and uploads them every few seconds until stop.
 func startTiering(t *testing.T, cluster *harness.Cluster, objects *harness.ObjectStore) (stop func()) {
 	objects.Start(t, cluster)
-	runUntilSuccess(cluster, cluster.Nodes[0], "tiering", "set", harness.TieringURL, "--after", "0s")
+	runUntilSuccess(cluster, cluster.Nodes[0], "tiering", "set", harness.TieringURL, "--after", "0s", "--grace", tieringGrace)
 	ctx, cancel := context.WithCancel(t.Context())
 	var runner sync.WaitGroup
 	nodes := cluster.Nodes[:3:3]
@@ -54,7 +58,7 @@ func listObjectFaults(objects *harness.ObjectStore) (listed []fault) {
 }
 
 // requireTieredData moves all readings to the object store, so that the final checks read them from there.
-func requireTieredData(t *testing.T, cluster *harness.Cluster) {
+func requireTieredData(t *testing.T, cluster *harness.Cluster, objects *harness.ObjectStore) {
 	t.Helper()
 	var tieredBytes float64
 	for _, node := range cluster.Nodes {
@@ -62,6 +66,9 @@ func requireTieredData(t *testing.T, cluster *harness.Cluster) {
 	}
 	if tieredBytes == 0 {
 		t.Error("nothing was tiered during the faults")
+	}
+	if t.Logf("%d segment objects were deleted", objects.CountDeletedSegments()); objects.CountDeletedSegments() == 0 {
+		t.Error("no object was deleted during the faults")
 	}
 	output, err := cluster.Nodes[0].Run("tiering", "run")
 	if t.Log(output); err != nil {

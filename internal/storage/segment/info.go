@@ -127,10 +127,7 @@ func (info *Info) Append(dst []byte) []byte {
 		dst = AppendBytes(binary.AppendVarint(dst, info.FinalFloor()), []byte(info.Directions))
 	}
 	if len(info.Listings) > 0 {
-		dst = binary.AppendUvarint(dst, uint64(len(info.Listings)))
-		for _, listing := range info.Listings {
-			dst = listing.Append(dst)
-		}
+		dst = AppendListings(dst, info.Listings)
 	}
 	if info.IsStub() {
 		dst = info.Listing.Append(dst)
@@ -172,9 +169,7 @@ func (p *Parser) Info() Info {
 		info.Directions = string(p.Bytes())
 	}
 	if flags&4 != 0 {
-		for count := p.Count(); count > 0 && !p.failed; count-- {
-			info.Listings = append(info.Listings, p.Listing())
-		}
+		info.Listings = p.Listings()
 	}
 	if flags&8 != 0 {
 		info.Listing = p.Listing()

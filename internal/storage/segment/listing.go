@@ -33,6 +33,8 @@ type Listing struct {
 	// URL is that of the object and of the stub's body, without their suffixes. It is never reused.
 	URL              string
 	Object, StubBody Content
+	// RebuiltTimes is empty, unless the object replaces a lost one, from which it may differ at those times.
+	RebuiltTimes TimeSet
 
 	// tailOffset is the offset in the object's payload from which the stub holds everything.
 	tailOffset int64
@@ -66,7 +68,24 @@ func (l *Listing) Append(dst []byte) []byte {
 	for _, content := range [...]Content{l.Object, l.StubBody} {
 		dst = append(binary.AppendUvarint(dst, uint64(content.Size)), content.Hash[:]...)
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(l.tailOffset)), uint64(l.tableOffset))
+	return l.RebuiltTimes.Append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(l.tailOffset)), uint64(l.tableOffset)))
+}
+
+// AppendListings appends the count and the encodings of listings.
+func AppendListings(dst []byte, listings []*Listing) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(listings)))
+	for _, listing := range listings {
+		dst = listing.Append(dst)
+	}
+	return dst
+}
+
+// Listings reads what AppendListings wrote.
+func (p *Parser) Listings() (listings []*Listing) {
+	for count := p.Count(); count > 0 && !p.failed; count-- {
+		listings = append(listings, p.Listing())
+	}
+	return listings
 }
 
 // Listing reads what Listing.Append wrote.
@@ -80,6 +99,7 @@ func (p *Parser) Listing() *Listing {
 		copy(content.Hash[:], p.Fixed(len(content.Hash)))
 	}
 	listing.tailOffset, listing.tableOffset = p.Bounded(computePayloadSize(listing.Object.Size)), p.Bounded(listing.StubBody.Size)
+	listing.RebuiltTimes = p.TimeSet()
 	if listing.First == 0 || listing.First > listing.Last {
 		p.fail()
 	}

@@ -63,6 +63,9 @@ func (s *Store) commitSegment(added *manifest.Segment, install func() (publish f
 
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		if len(s.versions.Current().Objects.OutdatedStubs) > 0 || added.IsStub() && len(added.Listing.RebuiltTimes) > 0 { // A rebuilt object changes readings.
+			s.cache = nil
+		}
 		makeCurrent()
 		current := s.versions.Current()
 		s.floors = s.floors.Raise(current.Floors)

@@ -12,6 +12,8 @@ import (
 // ObjectList is a shard's list of objects at the durable index of a version, and how the version's stubs differ from it.
 // The list is a function of the log alone, so all replicas have the same one.
 type ObjectList struct {
+	// History holds all of the cluster's listings, in log order.
+	History []*segment.Listing
 	// Listings are those that later ones have not replaced, in log order. Their ranges may overlap, and need not be contiguous.
 	Listings []*segment.Listing
 	// Ranges holds their log indexes.
@@ -23,6 +25,10 @@ type ObjectList struct {
 	// PendingStubIndex is 0, or the last index of the stubs that the derived rollups may not reflect. PendingObjectBytes is the size of their objects.
 	PendingStubIndex   topology.LogIndex
 	PendingObjectBytes int64
+	// PendingRebuiltDays hold the RebuiltTimes of the listings that the derived rollups have yet to pass. OutdatedStubs are those
+	// that a listing with RebuiltTimes replaces. No rollups must be computed from their objects any more.
+	PendingRebuiltDays segment.TimeSet
+	OutdatedStubs      []*Segment
 }
 
 // MergeListings returns the listings in the log ranges of segments, in log order.
@@ -40,13 +46,40 @@ func IsOfCluster(listing *segment.Listing, clusterID string) bool {
 	return path.Base(path.Dir(path.Dir(listing.URL))) == clusterID
 }
 
-func buildObjectList(v *Version, clusterID string) (list ObjectList) {
-	for _, listing := range slices.Backward(MergeListings(v.Segments)) {
-		if IsOfCluster(listing, clusterID) && !list.Ranges.Covers(listing.Range()) {
-			list.Listings, list.Ranges = append(list.Listings, listing), list.Ranges.Add(listing.Range())
+// SelectUnreplaced returns the listings of history, which is in log order, that later ones have not replaced, and their log indexes.
+func SelectUnreplaced(history []*segment.Listing) (listings []*segment.Listing, ranges segment.TimeSet) {
+	for _, listing := range slices.Backward(history) {
+		if !ranges.Covers(listing.Range()) {
+			listings, ranges = append(listings, listing), ranges.Add(listing.Range())
 		}
 	}
-	slices.Reverse(list.Listings)
+	slices.Reverse(listings)
+	return listings, ranges
+}
+
+// Advance moves Index past the next segments, and invalidates the days whose readings a rebuilt object in them may change.
+func (r *RollupSet) Advance(segments []*Segment) {
+	for _, listing := range MergeListings(segments) {
+		if listing.Index > r.Index {
+			r.Invalid = r.Invalid.AddWidened(listing.RebuiltTimes, segment.Day)
+		}
+	}
+	r.Index = segments[len(segments)-1].Last.Index
+}
+
+func buildObjectList(v *Version, clusterID string) (list ObjectList) {
+	list.History = slices.DeleteFunc(MergeListings(v.Segments), func(listing *segment.Listing) bool { return !IsOfCluster(listing, clusterID) })
+	list.Listings, list.Ranges = SelectUnreplaced(list.History)
+	for _, listing := range list.History {
+		if len(listing.RebuiltTimes) > 0 {
+			if listing.Index > v.Rollups.Index {
+				list.PendingRebuiltDays = list.PendingRebuiltDays.AddWidened(listing.RebuiltTimes, segment.Day)
+			}
+			if rank := v.FindRankAfter(listing.Last - 1); rank < len(v.Segments) && isOutdatedBy(v.Segments[rank], listing) {
+				list.OutdatedStubs = append(list.OutdatedStubs, v.Segments[rank])
+			}
+		}
+	}
 	list.HasStubs = slices.ContainsFunc(v.Segments, (*Segment).IsStub)
 	for _, stored := range v.ListPendingSegments() {
 		if stored.IsStub() {
@@ -70,6 +103,10 @@ func buildObjectList(v *Version, clusterID string) (list ObjectList) {
 		}
 	}
 	return list
+}
+
+func isOutdatedBy(stored *Segment, rebuilt *segment.Listing) bool {
+	return stored.IsStub() && stored.Range() == rebuilt.Range() && stored.Listing.Index < rebuilt.Index && stored.Listing.URL != rebuilt.URL
 }
 
 // FindListing returns the element of Listings that has url, or nil.

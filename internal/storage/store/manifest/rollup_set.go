@@ -41,11 +41,15 @@ func (r *RollupSet) clone() *RollupSet {
 }
 
 // ListUnusableDays returns the whole days whose derived records a scan must not use.
-func (r *RollupSet) ListUnusableDays(needsIntegrals bool) segment.TimeSet {
-	if len(r.Outdated) == 0 || !needsIntegrals {
-		return r.Invalid
+func (v *Version) ListUnusableDays(needsIntegrals bool) segment.TimeSet {
+	days := v.Rollups.Invalid
+	if len(v.Objects.PendingRebuiltDays) > 0 {
+		days = slices.Clone(days).AddWidened(v.Objects.PendingRebuiltDays, segment.Day)
 	}
-	return slices.Clone(r.Invalid).AddWidened(r.Outdated, segment.Day)
+	if len(v.Rollups.Outdated) > 0 && needsIntegrals {
+		days = slices.Clone(days).AddWidened(v.Rollups.Outdated, segment.Day)
+	}
+	return days
 }
 
 func (r *RollupSet) ListDerived() []*Rollup { return slices.Concat(r.Derived[:]...) }

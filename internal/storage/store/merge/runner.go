@@ -91,6 +91,11 @@ func (r *Runner) writeSegment(ctx context.Context, current *manifest.Version, in
 	if needed, err := job.checkNeeded(); !needed || err != nil {
 		return nil, err
 	}
+	return job.createSegment(ctx, priority)
+}
+
+func (j *job) createSegment(ctx context.Context, priority diskspace.Priority) (*manifest.Segment, error) {
+	r, current, inputs := j.runner, j.version, j.inputs
 	space := r.Versions.Disk.NewReservation(priority)
 	defer space.Release()
 	if priority != diskspace.Reclaim && (len(inputs) > 1 || !inputs[0].IsStub()) { // That output may be far smaller than its input, so it reserves as it grows.
@@ -98,7 +103,7 @@ func (r *Runner) writeSegment(ctx context.Context, current *manifest.Version, in
 			return nil, err
 		}
 	}
-	header := segment.Header{First: math.MaxUint64, Floors: segment.NoFloors, PurgedFloors: job.floors, Listings: manifest.MergeListings(inputs)}
+	header := segment.Header{First: math.MaxUint64, Floors: segment.NoFloors, PurgedFloors: j.floors, Listings: manifest.MergeListings(inputs)}
 	flushSeconds := int64(math.MinInt64)
 	span := dedup.EmptySpan
 	for _, input := range inputs {
@@ -115,10 +120,10 @@ func (r *Runner) writeSegment(ctx context.Context, current *manifest.Version, in
 			span = span.Join(input.RecentSpan)
 		}
 	}
-	if job.floors.Readings > job.floors.Rollups {
-		header.RaiseFinalFloor(job.floors.Readings)
+	if j.floors.Readings > j.floors.Rollups {
+		header.RaiseFinalFloor(j.floors.Readings)
 	}
-	if header.Floors.Raise(job.floors) != header.Floors {
+	if header.Floors.Raise(j.floors) != header.Floors {
 		header.PurgedIndex = max(header.PurgedIndex, current.Durable.Index)
 	}
 	// A tombstone stays until its range expires, even if no older segment exists: a repair can insert one.
@@ -133,14 +138,14 @@ func (r *Runner) writeSegment(ctx context.Context, current *manifest.Version, in
 		tombstone.HasRanges = true
 	}
 	stored, err := r.Versions.CreateSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
-		result, err := job.write(ctx, space.Track(file), header, tombstones)
+		result, err := j.write(ctx, space.Track(file), header, tombstones)
 		r.WrittenBytes.Add(result.Size)
 		return result, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	stored.RecentSpan, stored.IsFast = span, effort == codec.Fast
+	stored.RecentSpan, stored.IsFast = span, j.effort == codec.Fast
 	stored.CleanedIndex.Store(current.Durable.Index)
 	return stored, nil
 }
@@ -160,6 +165,8 @@ type job struct {
 	inputs  []*manifest.Segment
 	floors  segment.Floors
 	effort  codec.Effort
+	// substitute, unless nil, supplies the blocks of the sole input. See Runner.Rebuild.
+	substitute *manifest.Segment
 }
 
 // checkNeeded avoids a rewrite for tombstones that name no source of the input.
@@ -217,6 +224,7 @@ func (j *job) write(ctx context.Context, file vfs.File, header segment.Header, t
 	for _, stream := range workspace.streams {
 		stream.job = nil
 		stream.tombstones = nil
+		stream.substitute = nil
 	}
 	defer j.runner.Workspaces.Put(workspace, workspace.merger.SumCapacity())
 	failpoint.Reach(failpoint.MergeWritten)

@@ -32,6 +32,7 @@ type segmentStream struct {
 	source     row.SourceID
 	index      segment.SourceIndex
 	blocks     []segment.BlockEntry // The rest of the current source.
+	substitute *substituteReader    // Nil unless another object supplies the blocks.
 }
 
 func (s *segmentStream) reset(job *job, stored *manifest.Segment, decoder *segment.Decoder) {
@@ -41,6 +42,9 @@ func (s *segmentStream) reset(job *job, stored *manifest.Segment, decoder *segme
 	}
 	s.reader.Reset(stored.File, decoder, access)
 	s.job, s.tombstones, s.nextChunk, s.entries = job, job.version.FindPendingTombstones(stored), 0, nil
+	if s.substitute = nil; job.substitute != nil {
+		s.substitute = newSubstituteReader(job.substitute, decoder)
+	}
 }
 
 func (s *segmentStream) loadDirectory() (err error) {
@@ -58,6 +62,9 @@ func (s *segmentStream) beginSource() error {
 	if s.canSkipUnread(entry.Times) {
 		s.blocks = nil
 		return nil
+	}
+	if s.substitute != nil {
+		return s.beginSubstituteSource(entry)
 	}
 	err := s.reader.ReadIndex(&s.index, entry)
 	s.blocks = s.index.Blocks
@@ -85,10 +92,16 @@ func (s *segmentStream) LoadBlock(block *segment.Block) error {
 		block.Reset()
 		return nil
 	}
-	if len(s.tombstones) == 0 && entry.Times.Min >= s.job.floors.Readings {
+	var err error
+	switch {
+	case s.substitute != nil:
+		err = s.substitute.readBlock(block, entry.Extent)
+	case len(s.tombstones) == 0 && entry.Times.Min >= s.job.floors.Readings:
 		return s.reader.OpenBlock(block, entry.Extent)
+	default:
+		err = s.reader.ReadBlock(block, entry.Extent)
 	}
-	if err := s.reader.ReadBlock(block, entry.Extent); err != nil {
+	if err != nil {
 		return err
 	}
 	removed := false

@@ -77,6 +77,8 @@ func (p *Planner) ChooseUpdate(current *manifest.Version) (inputs []*manifest.Se
 		readingCount += stored.ReadingCount
 	}
 	switch {
+	case len(current.Objects.PendingRebuiltDays) > 0:
+		return pending, math.MinInt64
 	case readingCount > int64(updateRowsFactor*p.MinRollupRows)*int64(p.CountSeries()):
 		return settled, math.MinInt64
 	case current.FindFinalizableFloor() < current.Floors.Readings || slices.ContainsFunc(current.Tombstones, current.Rollups.IsCutBy):
@@ -147,7 +149,7 @@ func (p *Planner) PlanAfterMerges(current *manifest.Version, nowSeconds int64) T
 	if task := planFinalization(current); task != nil && !isFinalizationDeferred {
 		return task
 	}
-	if days := p.removeDeferredDays(rollups.Invalid); len(days) > 0 {
+	if days := p.removeDeferredDays(rollups.Invalid); len(days) > 0 && len(current.Objects.OutdatedStubs) == 0 {
 		return PlanRebuild(days[0])
 	}
 	if days := p.removeDeferredDays(rollups.Outdated); len(days) > 0 {
@@ -192,7 +194,7 @@ func PlanExpiry(current *manifest.Version) Task {
 	return func(j *job) error {
 		return j.versions.CommitRollups(func(next *manifest.RollupSet, _ *manifest.Version) {
 			next.Invalid = next.Invalid.AddWidened(stale, segment.Day)
-			next.Index = pending[len(pending)-1].Last.Index
+			next.Advance(pending)
 		})
 	}
 }

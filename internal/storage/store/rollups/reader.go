@@ -117,7 +117,7 @@ func (r *Reader) beginScan(selection catalog.Selection, times row.TimeRange, sca
 
 // sendThroughRollups sends the scanner's field within times, from the derived rollups on the days where they are valid.
 func (r *Reader) sendThroughRollups(times row.TimeRange, scanner *Scanner) error {
-	for _, invalid := range r.version.Rollups.ListUnusableDays(scanner.needsIntegrals()).SkipTo(times.Min) {
+	for _, invalid := range r.version.ListUnusableDays(scanner.needsIntegrals()).SkipTo(times.Min) {
 		if valid := segment.Intersect(times, segment.Before(invalid.Min)); valid.Min <= valid.Max {
 			if err := r.walkLevel(segment.LevelDay, 0, valid, scanner); err != nil {
 				return err

@@ -76,7 +76,7 @@ func (j *job) updateRollups(inputs []*manifest.Segment) error {
 	return j.commit(func(next *manifest.RollupSet, _ *manifest.Version, written []*manifest.Rollup) {
 		next.AppendDerived(written)
 		next.Invalid = next.Invalid.AddWidened(u.unreadDays, segment.Day)
-		next.Index = inputs[len(inputs)-1].Last.Index
+		next.Advance(inputs)
 	})
 }
 

@@ -32,20 +32,20 @@ const (
 //  1. The list has it, or had it within the grace period. Running queries and backups may then still read it.
 //  2. A member of the group has its stub, or has yet to learn of its replacement. That member may lack the replacement's final rollups, and may survive a forced recovery.
 //  3. Another published list has it. That is how another history of the shard keeps its objects: the survivor of a forced recovery,
-//     or a copy of the cluster on old disks. A list expires after the grace period, unless it has an object that this log never had.
-//  4. It was never listed, and is of a later term, of another epoch, or younger than the grace period. Its listing may yet commit.
+//     or a copy of the cluster on old disks. A list expires after its publisher's grace period, unless it has an object that this log never had.
+//  4. It was never listed, and is of a later term, of another epoch, or within its uploader's grace period. Its listing may yet commit.
 //
 // Within one history, a wrong clock thus deletes nothing that a later read needs.
 type collection struct {
 	*Worker
-	current *manifest.Version
-	request Request
-	// history holds the cluster's listings in the log, replaced ones too, in log order. ordinals maps their URLs to their last ones.
-	history  []*segment.Listing
-	ordinals map[string]int
-	// expirySeconds is the Unix time through which the grace period has passed.
-	expirySeconds, renewalSeconds int64
-	removalCount                  int
+	current  *manifest.Version
+	request  Request
+	settings Settings
+	now      time.Time
+	// history is that of current.Objects. ordinals maps its URLs to their last listings.
+	history      []*segment.Listing
+	ordinals     map[string]int
+	removalCount int
 }
 
 // Stubs describes the objects that some replicas use, or may come to use.
@@ -70,41 +70,44 @@ func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, se
 	if w.Now().Before(w.collectTime) && w.collectTerm == request.Term && w.collectSettings == settings || w.isDelayed(collectJobName) {
 		return nil
 	}
+	return w.newCollectJob(current, request, settings)
+}
+
+// choosePublishJob returns the collection that publishes a changed list before its time. Until then only their names keep the new objects.
+func (w *Worker) choosePublishJob(current *manifest.Version, request Request, settings Settings) job {
+	if w.publishedCount == len(current.Objects.History) || w.isDelayed(collectJobName) {
+		return nil
+	}
+	return w.newCollectJob(current, request, settings)
+}
+
+func (w *Worker) newCollectJob(current *manifest.Version, request Request, settings Settings) job {
 	return func(ctx context.Context) (*segment.Listing, error) {
-		now := w.Now()
-		c := &collection{Worker: w, current: current, request: request, ordinals: map[string]int{}}
-		c.expirySeconds, c.renewalSeconds = now.Add(-settings.Grace).Unix()-1, now.Add(-settings.Grace/publicationsPerGrace).Unix()
-		if err := c.collectDirectories(ctx, settings); err != nil {
+		c := &collection{Worker: w, current: current, request: request, settings: settings, now: w.Now(), history: current.Objects.History, ordinals: map[string]int{}}
+		if err := c.collectDirectories(ctx); err != nil {
 			return nil, fmt.Errorf("delete unused objects: %w", err)
 		}
-		if c.removalCount < maxRemovalCount {
+		if w.publishedCount = len(c.history); c.removalCount < maxRemovalCount {
 			w.collectSettings = settings
-			w.collectTime, w.collectTerm = now.Add(min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))), request.Term
+			w.collectTime, w.collectTerm = c.now.Add(min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))), request.Term
 		}
 		return nil, nil
 	}
 }
 
-func (c *collection) collectDirectories(ctx context.Context, settings Settings) (err error) {
+func (c *collection) collectDirectories(ctx context.Context) (err error) {
 	if c.published == nil {
 		c.published = map[string]publication{}
 	}
-	present := locateShard(settings.Location, c.Node.ClusterID, c.request.Shard)
-	listedNames := map[string][]string{present: nil} // By directory.
-	for _, listing := range manifest.MergeListings(c.current.Segments) {
-		if manifest.IsOfCluster(listing, c.Node.ClusterID) {
-			c.ordinals[listing.URL], c.history = len(c.history), append(c.history, listing)
-			directory, name := splitURL(listing.URL)
-			names := listedNames[directory]
-			if c.current.Objects.FindListing(listing.URL) != nil {
-				names = append(names, name)
-			}
-			listedNames[directory] = names
-		}
+	present := locateShard(c.settings.Location, c.Node.ClusterID, c.request.Shard)
+	hasListedObject := map[string]bool{present: false} // By directory.
+	for ordinal, listing := range c.history {
+		directory, _ := splitURL(listing.URL)
+		c.ordinals[listing.URL], hasListedObject[directory] = ordinal, hasListedObject[directory] || c.current.Objects.FindListing(listing.URL) != nil
 	}
-	for _, directory := range slices.Sorted(maps.Keys(listedNames)) {
+	for _, directory := range slices.Sorted(maps.Keys(hasListedObject)) {
 		// The operator may have removed an earlier location that holds no listed object.
-		if failure := c.collectDirectory(ctx, directory, listedNames[directory]); directory == present || len(listedNames[directory]) > 0 {
+		if failure := c.collectDirectory(ctx, directory, hasListedObject[directory]); directory == present || hasListedObject[directory] {
 			err = errors.Join(err, failure)
 		}
 	}
@@ -112,13 +115,13 @@ func (c *collection) collectDirectories(ctx context.Context, settings Settings) 
 }
 
 // collectDirectory publishes before it reads, so of two histories that collect at once, one sees the other's list.
-func (c *collection) collectDirectory(ctx context.Context, directory string, listedNames []string) error {
+func (c *collection) collectDirectory(ctx context.Context, directory string, hasListedObject bool) error {
 	clusterDirectory, _ := splitURL(directory)
 	location, _ := splitURL(clusterDirectory)
 	if err := c.checkMarker(ctx, location); err != nil {
 		return err
 	}
-	if err := c.publishList(ctx, directory, listedNames); err != nil {
+	if err := c.publishList(ctx, directory, hasListedObject); err != nil {
 		return err
 	}
 	fileNames, err := c.Node.Store.List(ctx, directory)
@@ -139,7 +142,7 @@ func (c *collection) collectDirectory(ctx context.Context, directory string, lis
 			unused = append(unused, fileName)
 		}
 	}
-	unused = slices.DeleteFunc(unused, func(fileName string) bool { return isClaimed[removeSuffixes(fileName)] })
+	unused = slices.DeleteFunc(unused, func(fileName string) bool { return isClaimed[directory+"/"+removeSuffixes(fileName)] })
 	if len(unused) == 0 {
 		return nil
 	}
@@ -151,15 +154,15 @@ func removeSuffixes(fileName string) string {
 	return stem
 }
 
-// publishList publishes no empty list, so that a directory that was given up ends empty.
-func (c *collection) publishList(ctx context.Context, directory string, listedNames []string) (err error) {
-	encoded, previous := encodeList(listedNames), c.published[directory]
-	if previous.hash == xxh3.Hash128(encoded).Bytes() && previous.seconds > c.renewalSeconds {
+// publishList publishes nothing in a directory without listed objects, so that one that was given up ends empty.
+func (c *collection) publishList(ctx context.Context, directory string, hasListedObject bool) (err error) {
+	encoded, previous := segment.AppendListings(nil, c.history), c.published[directory]
+	next := publication{hash: xxh3.Hash128(encoded).Bytes(), time: c.now, grace: c.settings.Grace}
+	if previous.hash == next.hash && previous.grace == next.grace && c.now.Sub(previous.time) < next.grace/publicationsPerGrace {
 		return nil
 	}
-	var next publication
-	if len(listedNames) > 0 {
-		if next, err = c.putList(ctx, directory, c.newObjectName(c.request), encoded); err != nil {
+	if hasListedObject {
+		if next.fileName, err = c.putList(ctx, directory, c.newObjectName(c.request, c.settings), encoded); err != nil {
 			return err
 		}
 	}
@@ -170,22 +173,23 @@ func (c *collection) publishList(ctx context.Context, directory string, listedNa
 	return c.Node.Store.Remove(ctx, directory+"/"+previous.fileName)
 }
 
-// addClaims adds the names in another published list to isClaimed, or removes that list if it has expired.
+// addClaims adds the URLs of the listed objects in another published list to isClaimed, or removes that list if it has expired.
 func (c *collection) addClaims(ctx context.Context, directory, fileName string, isClaimed map[string]bool) error {
 	listName, _ := parseObjectName(fileName) // The caller has checked it.
-	names, err := c.readList(ctx, directory, fileName)
+	history, err := c.readList(ctx, directory, fileName)
 	if err != nil {
 		return err
 	}
-	isOfOtherHistory := consensus.EpochOf(listName.term) > consensus.EpochOf(c.request.Term) || slices.ContainsFunc(names, func(name string) bool {
-		_, isKnown := c.ordinals[directory+"/"+name]
+	isOfOtherHistory := consensus.EpochOf(listName.term) > consensus.EpochOf(c.request.Term) || slices.ContainsFunc(history, func(listing *segment.Listing) bool {
+		_, isKnown := c.ordinals[listing.URL]
 		return !isKnown
 	})
-	if !isOfOtherHistory && listName.seconds <= c.expirySeconds {
+	if !isOfOtherHistory && listName.expirySeconds < c.now.Unix() {
 		return c.Node.Store.Remove(ctx, directory+"/"+fileName)
 	}
-	for _, name := range names {
-		isClaimed[name] = true
+	listings, _ := manifest.SelectUnreplaced(history)
+	for _, listing := range listings {
+		isClaimed[listing.URL] = true
 	}
 	return nil
 }
@@ -194,12 +198,12 @@ func (c *collection) addClaims(ctx context.Context, directory, fileName string, 
 func (c *collection) isUnused(url string, name objectName) bool {
 	ordinal, wasListed := c.ordinals[url]
 	if !wasListed {
-		return name.term <= c.request.Term && consensus.EpochOf(name.term) == consensus.EpochOf(c.request.Term) && name.seconds <= c.expirySeconds
+		return name.term <= c.request.Term && consensus.EpochOf(name.term) == consensus.EpochOf(c.request.Term) && name.expirySeconds < c.now.Unix()
 	}
 	if c.current.Objects.FindListing(url) != nil {
 		return false
 	}
-	return c.findReplacement(ordinal).UploadSeconds <= c.expirySeconds
+	return c.findReplacement(ordinal).UploadSeconds < c.now.Add(-c.settings.Grace).Unix()
 }
 
 // findReplacement returns the listing that has completed the replacement of the one at ordinal, which is no longer in the list.

@@ -8,29 +8,30 @@ import (
 )
 
 // The URL of a listing or a published list is LOCATION/CLUSTER/SHARD/NAME, before its suffix. A name has the term of the leader
-// that wrote it, the Unix time, and a random part.
+// that wrote it, the Unix time at which that leader's grace period ends, and a random part. So a copy of the cluster with a shorter
+// grace period deletes nothing sooner.
 const objectNameFormat = "%016x-%010x-%016x%016x"
 
 // objectName is a parsed name.
 type objectName struct {
-	term    topology.Term
-	seconds int64
-	random  [2]uint64
+	term          topology.Term
+	expirySeconds int64
+	random        [2]uint64
 }
 
 func (n objectName) String() string {
-	return fmt.Sprintf(objectNameFormat, uint64(n.term), n.seconds, n.random[0], n.random[1])
+	return fmt.Sprintf(objectNameFormat, uint64(n.term), n.expirySeconds, n.random[0], n.random[1])
 }
 
 // parseObjectName ignores all suffixes. It reports false for a name that no leader has written.
 func parseObjectName(fileName string) (name objectName, isValid bool) {
 	stem, _, _ := strings.Cut(fileName, ".")
-	_, err := fmt.Sscanf(stem, objectNameFormat, &name.term, &name.seconds, &name.random[0], &name.random[1])
+	_, err := fmt.Sscanf(stem, objectNameFormat, &name.term, &name.expirySeconds, &name.random[0], &name.random[1])
 	return name, err == nil && name.String() == stem
 }
 
-func (w *Worker) newObjectName(request Request) string {
-	return objectName{request.Term, w.Now().Unix(), request.Random}.String()
+func (w *Worker) newObjectName(request Request, settings Settings) objectName {
+	return objectName{request.Term, w.Now().Add(settings.Grace).Unix(), request.Random}
 }
 
 func locateShard(location, clusterID string, shard topology.ShardID) string {

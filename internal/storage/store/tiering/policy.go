@@ -24,8 +24,14 @@ func (w *Worker) isOlder(stored *manifest.Segment, age time.Duration) bool {
 
 // planUpload returns the oldest neighbors that the list does not cover, and that make an object now, or nil.
 func (w *Worker) planUpload(current *manifest.Version, request Request, settings Settings) []*manifest.Segment {
+	var covered segment.TimeSet
+	for _, listing := range current.Objects.Listings {
+		if !w.isLost(listing) { // Otherwise the local segments are the only copy, and are uploaded again.
+			covered = covered.Add(listing.Range())
+		}
+	}
 	isUnlisted := func(stored *manifest.Segment) bool {
-		return !stored.IsStub() && !stored.Damaged() && !current.Objects.Ranges.Covers(stored.Range())
+		return !stored.IsStub() && !stored.Damaged() && !covered.Covers(stored.Range())
 	}
 	isDue := func(stored *manifest.Segment) bool {
 		return stored.First <= request.ForcedIndex || w.isOlder(stored, settings.After)

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
-// A published list is an object with one line for each listed object of its directory. Its name ends with its size and its hash.
+// A published list is an object with all listings in a leader's log, replaced ones too. Its name ends with its size and its hash.
 const (
 	listSuffix       = ".list"
 	listSuffixFormat = ".%d-%032x" + listSuffix
@@ -22,29 +23,28 @@ const (
 type publication struct {
 	fileName string
 	hash     [16]byte
-	seconds  int64
+	time     time.Time
+	grace    time.Duration
 }
 
-func encodeList(names []string) []byte { return []byte(strings.Join(names, "\n") + "\n") }
-
-func (w *Worker) putList(ctx context.Context, directory, name string, encoded []byte) (publication, error) {
-	written := publication{hash: xxh3.Hash128(encoded).Bytes(), seconds: w.Now().Unix()}
-	written.fileName = name + fmt.Sprintf(listSuffixFormat, len(encoded), written.hash)
-	url := directory + "/" + written.fileName
-	err := w.Node.Store.Put(ctx, url, int64(len(encoded)), func(dst io.Writer) error {
+// putList returns the name of the new list's file.
+func (w *Worker) putList(ctx context.Context, directory string, name objectName, encoded []byte) (fileName string, err error) {
+	fileName = name.String() + fmt.Sprintf(listSuffixFormat, len(encoded), xxh3.Hash128(encoded).Bytes())
+	url := directory + "/" + fileName
+	err = w.Node.Store.Put(ctx, url, int64(len(encoded)), func(dst io.Writer) error {
 		_, err := dst.Write(encoded)
 		return err
 	})
 	if err == nil {
-		_, err = w.readList(ctx, directory, written.fileName)
+		_, err = w.readList(ctx, directory, fileName)
 	}
 	if err != nil { // A damaged list would stop all deletions.
 		_ = w.Node.Store.Remove(ctx, url)
 	}
-	return written, err
+	return fileName, err
 }
 
-func (w *Worker) readList(ctx context.Context, directory, fileName string) (names []string, err error) {
+func (w *Worker) readList(ctx context.Context, directory, fileName string) (history []*segment.Listing, err error) {
 	var content segment.Content
 	var hash []byte
 	if _, err := fmt.Sscanf(fileName[strings.IndexByte(fileName, '.'):], listSuffixFormat, &content.Size, &hash); err != nil || content.Size < 1 || content.Size > maxListBytes {
@@ -52,6 +52,10 @@ func (w *Worker) readList(ctx context.Context, directory, fileName string) (name
 	}
 	copy(content.Hash[:], hash)
 	var encoded []byte
-	err = w.Versions.Cache.ReadObject(ctx, directory+"/"+fileName, content, func(data []byte) { encoded = append(encoded, data...) })
-	return strings.Fields(string(encoded)), err
+	if err := w.Versions.Cache.ReadObject(ctx, directory+"/"+fileName, content, func(data []byte) { encoded = append(encoded, data...) }); err != nil {
+		return nil, err
+	}
+	parser := segment.NewParser(encoded)
+	history = parser.Listings()
+	return history, parser.Finish("published list " + directory + "/" + fileName)
 }

@@ -24,7 +24,7 @@ type upload struct {
 	*Worker
 	current  *manifest.Version
 	request  Request
-	location string
+	settings Settings
 }
 
 // checkMarker precedes each write to location, and the merge that would be wasted while the object store is down.
@@ -38,7 +38,7 @@ func (w *Worker) checkMarker(ctx context.Context, location string) error {
 
 // uploadSegments stores the net effect of local neighbors, or of as many leading ones as the disk has room to merge.
 func (u *upload) uploadSegments(ctx context.Context, inputs []*manifest.Segment) (*segment.Listing, error) {
-	if err := u.checkMarker(ctx, u.location); err != nil {
+	if err := u.checkMarker(ctx, u.settings.Location); err != nil {
 		return nil, err
 	}
 	u.reservedIndex.Store(uint64(inputs[len(inputs)-1].Last.Index))
@@ -58,7 +58,7 @@ func (u *upload) uploadSegments(ctx context.Context, inputs []*manifest.Segment)
 
 // exchangeObjects stores the net effect of neighboring stubs' objects, without deleted and expired data.
 func (u *upload) exchangeObjects(ctx context.Context, inputs []*manifest.Segment) (*segment.Listing, error) {
-	if err := u.checkMarker(ctx, u.location); err != nil {
+	if err := u.checkMarker(ctx, u.settings.Location); err != nil {
 		return nil, err
 	}
 	merged, err := u.Runner.Write(ctx, u.current, inputs, diskspace.Optional)
@@ -82,7 +82,7 @@ func (u *upload) storeAndRelease(ctx context.Context, merged *manifest.Segment) 
 func (u *upload) storeObject(ctx context.Context, stored *manifest.Segment) (*segment.Listing, error) {
 	listing := &segment.Listing{
 		First: stored.First, Last: stored.Last.Index, CleanedIndex: stored.CleanedIndex.Load(), FlushSeconds: stored.FlushSeconds,
-		URL:    locateShard(u.location, u.Node.ClusterID, u.request.Shard) + "/" + u.newObjectName(u.request),
+		URL:    locateShard(u.settings.Location, u.Node.ClusterID, u.request.Shard) + "/" + u.newObjectName(u.request, u.settings).String(),
 		Object: segment.Content{Size: stored.Size, Hash: stored.Hash},
 	}
 	body, err := segment.PlanStubBody(ctx, stored.File, u.Now().Add(clockSkewMargin).UnixNano())

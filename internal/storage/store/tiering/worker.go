@@ -94,6 +94,7 @@ type Worker struct {
 	collectSettings Settings
 	collectTerm     topology.Term
 	published       map[string]publication // By directory.
+	publishedCount  int                    // The number of listings in them.
 }
 
 // failure is the last error of a job, which is known by the URL of its input or else by its name.
@@ -135,8 +136,9 @@ type job func(context.Context) (*segment.Listing, error)
 
 // The names of the jobs that have no single object as their input.
 const (
-	uploadJobName = "upload"
-	scrubJobName  = "scrub"
+	uploadJobName  = "upload"
+	scrubJobName   = "scrub"
+	rebuildJobName = "rebuild"
 )
 
 func (w *Worker) chooseJob(current *manifest.Version, request Request) (name string, _ job) {
@@ -165,14 +167,17 @@ func (w *Worker) chooseLeaderJob(current *manifest.Version, request Request) (na
 	if collect := w.chooseCollectJob(current, request, settings); collect != nil {
 		return collectJobName, collect
 	}
-	upload := &upload{Worker: w, current: current, request: request, location: settings.Location}
+	upload := &upload{Worker: w, current: current, request: request, settings: settings}
 	if inputs := w.planUpload(current, request, settings); inputs != nil && !w.isDelayed(uploadJobName) {
 		return uploadJobName, func(ctx context.Context) (*segment.Listing, error) { return upload.uploadSegments(ctx, inputs) }
+	}
+	if lost := listRebuildableStubs(current, request); len(lost) > 0 && !w.isDelayed(rebuildJobName) {
+		return rebuildJobName, func(ctx context.Context) (*segment.Listing, error) { return upload.rebuildObject(ctx, lost) }
 	}
 	if inputs := w.planExchange(current); inputs != nil {
 		return inputs[0].Listing.URL, func(ctx context.Context) (*segment.Listing, error) { return upload.exchangeObjects(ctx, inputs) }
 	}
-	return "", nil
+	return collectJobName, w.choosePublishJob(current, request, settings)
 }
 
 func (w *Worker) isDelayed(name string) bool {
@@ -180,6 +185,13 @@ func (w *Worker) isDelayed(name string) bool {
 	defer w.mutex.Unlock()
 	failed, hasFailed := w.failures[name]
 	return hasFailed && w.Now().Unix() < failed.retrySeconds
+}
+
+// isLost reports whether the last fetch of a listing's stub has found an object missing or damaged.
+func (w *Worker) isLost(listing *segment.Listing) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return errors.Is(w.failures[listing.URL].err, segment.ErrObjectLost)
 }
 
 func (w *Worker) recordResult(name string, err error) {
@@ -232,12 +244,17 @@ func (w *Worker) updateCleanedIndexes(current *manifest.Version) error {
 	return nil
 }
 
-func (w *Worker) fetchStub(ctx context.Context, listing *segment.Listing) error {
+// createStub returns the stub of listing as a segment that no version has, and that the caller unpins.
+func (w *Worker) createStub(ctx context.Context, listing *segment.Listing) (*manifest.Segment, error) {
 	space := w.Versions.Disk.NewReservation(diskspace.Reclaim)
 	defer space.Release()
-	stored, err := w.Versions.CreateSegment(listing.FlushSeconds, func(file vfs.File) (segment.Result, error) {
+	return w.Versions.CreateSegment(listing.FlushSeconds, func(file vfs.File) (segment.Result, error) {
 		return w.Versions.Cache.FetchStub(ctx, space.Track(file), listing)
 	})
+}
+
+func (w *Worker) fetchStub(ctx context.Context, listing *segment.Listing) error {
+	stored, err := w.createStub(ctx, listing)
 	if err == nil {
 		if err = w.LoadMetadata(stored); err != nil {
 			w.Versions.UnpinFile(&stored.StoredFile)
