@@ -18,7 +18,7 @@ its series are sorted by tags and its rows by time across sources, a name may be
 | `tz` | An offset where that is constant, calendar days, or finer buckets that are merged | |
 | An edge inside an expired rollup | Widened, with a warning in `messages` | An error: Grafana cannot choose its edges |
 
-The price of slices is that a large statement is no snapshot, and that its first 32 MiB are read twice.
+The price of slices is that the first 32 MiB are read twice. At first a large statement was [no snapshot](statement-snapshots.md) either.
 
 ## Comparison with InfluxDB 1.6
 
@@ -36,7 +36,7 @@ behavior as "drop that bucket" was tried, and differed more. Subqueries with `fi
 
 - `GROUP BY *` listed the tags before a measurement's first write, and then read that write into a group without tags. Now a source with a tag that was not listed is omitted: it was created during the request.
 - A day's mean matched no version of the data. The nodes had 64 MiB, so a slice held 35,000 readings, and probably a write fell between two slices of that day. Slices now end with buckets.
-  A larger bucket is still divided, and the model cannot check that, so the test's nodes now have 512 MiB. `TestSlicesEndWithBuckets` covers slices under writes. A snapshot across reads would need a cursor on the shards.
+  A larger bucket is still divided, and the model cannot check that, so the test's nodes got 512 MiB. They have 64 MiB again since the shards [hold their snapshots](statement-snapshots.md).
 
 ## Speed
 

@@ -21,6 +21,9 @@ type Router = fanout.Router
 // Transport is the part of transport.Transport that queries use.
 type Transport = fanout.Transport
 
+// Session makes consecutive reads see one snapshot of each shard.
+type Session = fanout.Session
+
 // Request holds what all kinds of query have in common.
 type Request = plan.Request
 
@@ -62,6 +65,12 @@ var (
 	ErrOverloaded  = plan.ErrOverloaded
 	ErrUnavailable = plan.ErrUnavailable
 	ErrTimeout     = plan.ErrTimeout
+)
+
+// The errors of a read in a Session. ErrSnapshotLost wraps ErrUnavailable.
+var (
+	ErrSnapshotsNotHeld = fanout.ErrSnapshotsNotHeld
+	ErrSnapshotLost     = plan.ErrSnapshotLost
 )
 
 // The functions that callers of a Service need.

@@ -55,3 +55,6 @@ func (s *Service) GetEngine() fanout.Engine { return s.config.Engine }
 func (s *Service) CountLeaderlessShards() int {
 	return len(s.dispatcher.ListLeaderlessShards())
 }
+
+// SetSessionLease must precede the first session.
+func (s *Service) SetSessionLease(lease time.Duration) { s.dispatcher.Executor.SessionLease = lease }

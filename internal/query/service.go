@@ -76,7 +76,13 @@ func NewService(config Config) *Service {
 		func() float64 { return float64(config.Memory.UsedBytes(memory.Queries)) })
 	config.Transport.HandleExchange(fanout.PeerPath, s.newPeerHandler(fanout.PeerPath, s.executeShards))
 	config.Transport.HandleExchange(fanout.RelayPath, s.newPeerHandler(fanout.RelayPath, s.dispatcher.RelayBranch))
+	config.Transport.HandleExchange(fanout.SessionPath, s.dispatcher.ServeSessionLease)
 	return s
+}
+
+// OpenSession returns a context whose reads see one snapshot of each shard. They must not overlap in time. The caller must close the session.
+func (s *Service) OpenSession(ctx context.Context) (context.Context, *Session) {
+	return s.dispatcher.OpenSession(ctx)
 }
 
 // Readings visits every reading in the range.

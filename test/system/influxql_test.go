@@ -26,9 +26,6 @@ func TestInfluxQLPanelsDuringFaults(t *testing.T) {
 	}
 	options := newCompactingOptions()
 	options.Proxies = true
-	// The model expects one version of each turbine in an answer. InfluxQL promises that only for the readings of one read,
-	// and with this limit all of a panel's readings fit in one.
-	options.MemoryLimit = "512MiB"
 	cluster := harness.Start(t, options)
 	cluster.WaitUntil("the series that a forced recovery writes are defined", func() error { return writeFleetLines(cluster, cluster.Nodes[0]) })
 	s := &schedule{

@@ -26,6 +26,8 @@ const (
 	maxSliceBytes = 32 << 20
 	// workPerTurn is the number of values that are processed before other work may take the core.
 	workPerTurn = 16384
+	// maxSessionCount bounds the evaluations of one statement.
+	maxSessionCount = 4
 )
 
 // Retention is the part of retention.Service that an Engine uses.
@@ -63,10 +65,11 @@ type Request struct {
 // execution is the state of one request.
 type execution struct {
 	*Engine
-	ctx     context.Context
-	request Request
-	ticket  *query.Ticket
-	now     time.Time
+	// ctx belongs to session, and requestContext to none.
+	ctx, requestContext context.Context
+	request             Request
+	ticket              *query.Ticket
+	now                 time.Time
 	// hasLongRange means that the ticket has been admitted for a long range.
 	hasLongRange bool
 
@@ -74,6 +77,7 @@ type execution struct {
 	workCount int
 
 	// The current statement.
+	session  *query.Session
 	memory   *query.Reservation
 	warnings []string
 	// listedTags holds the sorted tag keys with which the wildcards of a SELECT of measurements were expanded.
@@ -91,18 +95,16 @@ func (e *Engine) Execute(ctx context.Context, ticket *query.Ticket, request Requ
 	request.Timeout = cmp.Or(request.Timeout, query.DefaultTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout, query.ErrTimeout)
 	defer cancel()
-	x := &execution{Engine: e, ctx: ctx, request: request, ticket: ticket, now: time.Now(), pacer: e.service.NewOutputPacer(), memory: e.service.NewReservation()}
+	x := &execution{Engine: e, requestContext: ctx, request: request, ticket: ticket, now: time.Now(), pacer: e.service.NewOutputPacer(), memory: e.service.NewReservation()}
 	defer x.memory.Release()
 	defer x.pacer.Pause()
 	writer.beforeSend = x.pacer.Pause
 	var failure error
 	for index, statement := range statements {
-		x.memory.Release()
-		x.warnings, x.listedTags = nil, map[*influxql.SelectStatement][]string{}
 		writer.beginResult(index)
 		if failure != nil {
 			failure = errors.New("not executed")
-		} else if failure = x.executeStatement(statement, writer); failure == nil {
+		} else if failure = x.executeOnSnapshots(statement, writer); failure == nil {
 			if err := writer.endResult(x.warnings); err != nil {
 				return err
 			}
@@ -117,9 +119,36 @@ func (e *Engine) Execute(ctx context.Context, ticket *query.Ticket, request Requ
 	return writer.finish()
 }
 
-func (x *execution) executeStatement(statement influxql.Statement, writer *Writer) error {
+// executeOnSnapshots evaluates statement on one snapshot of each shard. Most statements take one read, so the shards hold their
+// snapshots only once a second is needed. The statement then starts again, as it does after the loss of a snapshot.
+func (x *execution) executeOnSnapshots(statement influxql.Statement, writer *Writer) error {
+	for sessionCount := 1; ; sessionCount++ {
+		err := x.executeStatement(statement, writer, sessionCount > 1)
+		mayRestart := errors.Is(err, query.ErrSnapshotsNotHeld) || errors.Is(err, query.ErrSnapshotLost)
+		if !mayRestart || sessionCount == maxSessionCount || !writer.restartResult() {
+			return err
+		}
+	}
+}
+
+// detachSession returns an execution for reads of the schema, which see the current state of the shards.
+func (x *execution) detachSession() *execution {
+	detached := *x
+	detached.ctx = x.requestContext
+	return &detached
+}
+
+func (x *execution) executeStatement(statement influxql.Statement, writer *Writer, holdsSnapshots bool) error {
+	x.memory.Release()
+	x.warnings, x.listedTags = nil, map[*influxql.SelectStatement][]string{}
+	x.ctx, x.session = x.service.OpenSession(x.requestContext)
+	defer x.session.Close()
+	if holdsSnapshots {
+		x.session.HoldSnapshots()
+	}
 	switch statement := statement.(type) {
 	case *influxql.SelectStatement:
+		statement = statement.Clone() // Its compilation changes it.
 		if err := x.expandWildcards(statement); err != nil {
 			return err
 		}
@@ -135,6 +164,7 @@ func (x *execution) executeStatement(statement influxql.Statement, writer *Write
 		}
 		return nil // A bucket exists once it is written.
 	}
+	x.session.HoldSnapshots() // A SHOW may send rows before its second read.
 	return x.executeShow(statement, writer)
 }
 

@@ -180,7 +180,7 @@ func TestLargeAnswersAreStreamedOrRefused(t *testing.T) {
 	f.requireAnswers(t, [][2]string{{"SELECT * FROM (" + text + ")", `{"statement_id":0,"error":"query limit exceeded`}})
 
 	// The disks fail once the first piece has been sent.
-	f.afterSend = func() { f.SetRefusal(func(topology.NodeID, topology.ShardID) error { return store.ErrCorruption }) }
+	f.afterSend = f.FailDiskReads
 	partial, err := f.execute(t, Request{Text: text}, Format{})
 	if err == nil || len(partial) == 0 || json.Valid(partial) {
 		t.Errorf("a failure after the first piece gave %d bytes and the error %v, expected an unfinished answer and an error", len(partial), err)

@@ -23,7 +23,7 @@ func (s *selection) chooseSearchStep(times row.TimeRange) int64 {
 
 // pushExtreme computes a sole min or max without GROUP BY time, which needs the row of its reading. Rollups lack that,
 // so the shards find the first bucket with each group's extreme, and only its readings are read.
-// It returns call if a write between the two reads has changed an extreme.
+// It returns call if those readings lack an extreme of the rollups.
 func (s *selection) pushExtreme(call *aggregateCall, times row.TimeRange) (remaining []*aggregateCall, err error) {
 	calls := []*aggregateCall{call}
 	selectors, _, err := s.selectFieldsOf(calls)
@@ -34,6 +34,7 @@ func (s *selection) pushExtreme(call *aggregateCall, times row.TimeRange) (remai
 	if err != nil {
 		return nil, err
 	}
+	s.session.HoldSnapshots()
 	step := s.chooseSearchStep(times)
 	aggregation := aggregate.Aggregation{Bucketing: aggregate.Bucketing{Step: step}, Functions: shardFunctions[call.function]}
 	if len(s.dimensions) == 0 { // The service would hold all buckets of many groups, whereas it streams those of series.

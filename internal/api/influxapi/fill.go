@@ -127,7 +127,7 @@ func (s *selection) findAbsentValue(call *aggregateCall) (value, error) {
 			absent = absent.castTo(kindInteger)
 		}
 		if s.subqueries == nil {
-			names, err := s.listLabelValues(narrowSelectors(s.measurements, matchEqual(row.FieldLabel, call.field)), row.AllTime, row.FieldLabel)
+			names, err := s.detachSession().listLabelValues(narrowSelectors(s.measurements, matchEqual(row.FieldLabel, call.field)), row.AllTime, row.FieldLabel)
 			if err != nil {
 				return value{}, err
 			}

@@ -87,6 +87,7 @@ func (r *rowScan) readLatest(times row.TimeRange) error {
 	loaded := r.newBatch()
 	defer loaded.release()
 	if err := r.visitLatest(selectors, times, r.newCollector(loaded, r.sliceBytes)); errors.Is(err, errSliceFull) {
+		r.session.DiscardRead()
 		return r.readRange(times)
 	} else if err != nil {
 		return err
@@ -109,6 +110,7 @@ func (r *rowScan) readRange(times row.TimeRange) error {
 	if _, err = r.readSlice(selectors, times, r.chooseSliceBytes()); !errors.Is(err, errSliceFull) {
 		return err
 	}
+	r.session.DiscardRead()
 	lastTimestamps := map[*group]int64{}
 	err = r.visitLatest(selectors, times, func(series *query.Series, timestamps []int64, _ *codec.Column) error {
 		owner, err := r.findGroup(series.Key)
@@ -158,7 +160,7 @@ func (r *rowScan) scaleSlice(extent int64, sizeBytes int) int64 {
 func (r *rowScan) readGroup(selectors selectorUnion, remaining row.TimeRange) (totalBytes int, err error) {
 	times, width, limitBytes := remaining, int64(math.MaxInt64), r.chooseSliceBytes()
 	splitsBuckets := false
-	// A slice ends with a bucket unless that is too large, so that each aggregate comes from one snapshot of each shard.
+	// A slice ends with a bucket unless that is too large, so that a summary is computed in one piece.
 	cutSlice := func(firstTimestamp int64) row.TimeRange {
 		if r.orderMask == 0 {
 			last := aggregate.AddClamped(firstTimestamp, width-1)

@@ -115,8 +115,10 @@ func (x *execution) markTags(condition influxql.Expr, measurements selectorUnion
 		return nil
 	}
 	prefix := scope.FromContext(x.ctx).Key() + fmt.Sprint(measurements)
-	listTags := sync.OnceValues(func() ([]string, error) { return x.listTagKeys(measurements, row.AllTime) })
-	listFields := sync.OnceValues(func() ([]string, error) { return x.listLabelValues(measurements, row.AllTime, row.FieldLabel) })
+	listTags := sync.OnceValues(func() ([]string, error) { return x.detachSession().listTagKeys(measurements, row.AllTime) })
+	listFields := sync.OnceValues(func() ([]string, error) {
+		return x.detachSession().listLabelValues(measurements, row.AllTime, row.FieldLabel)
+	})
 	for _, reference := range candidates {
 		reference.Type = influxql.Tag
 		if x.knownTags.contains(prefix+reference.Val, x.now) {

@@ -27,6 +27,7 @@ func (x *execution) expandWildcards(statement *influxql.SelectStatement) (err er
 	if !statement.HasWildcard() {
 		return nil
 	}
+	x.session.HoldSnapshots()
 	fields, tags, err := x.listNames(statement)
 	if err != nil {
 		return err

@@ -53,6 +53,8 @@ type Writer struct {
 	rowCount int // In the current chunk.
 
 	hasCSVHeader bool
+	// hadCSVHeader is hasCSVHeader at the start of the current result.
+	hadCSVHeader bool
 }
 
 // NewWriter returns a Writer to sink. The caller must release it.
@@ -75,6 +77,7 @@ func (w *Writer) Release() {
 
 func (w *Writer) beginResult(statementID int) {
 	w.statementID, w.resultOffset, w.seriesCount, w.location = statementID, len(w.buffer), 0, nil
+	w.hadCSVHeader = w.hasCSVHeader
 	if !w.format.IsCSV {
 		w.openJSONResult()
 	}
@@ -120,13 +123,21 @@ func (w *Writer) endResult(warnings []string) error {
 	return nil
 }
 
-// replaceResult turns the current result into an error. It reports false if a part has been sent, or if the format has no errors.
-func (w *Writer) replaceResult(failure error) bool {
-	if w.resultOffset < 0 || w.format.IsCSV {
+// restartResult discards the rows of the current result. It reports false if a part has been sent.
+func (w *Writer) restartResult() bool {
+	if w.resultOffset < 0 {
 		return false
 	}
-	w.buffer = w.buffer[:w.resultOffset]
-	w.openJSONResult()
+	w.buffer, w.hasCSVHeader = w.buffer[:w.resultOffset], w.hadCSVHeader
+	w.beginResult(w.statementID)
+	return true
+}
+
+// replaceResult turns the current result into an error. It reports false if a part has been sent, or if the format has no errors.
+func (w *Writer) replaceResult(failure error) bool {
+	if w.format.IsCSV || !w.restartResult() {
+		return false
+	}
 	w.buffer = appendJSONString(append(w.buffer, `,"error":`...), failure.Error())
 	w.closeJSONResult()
 	return true

@@ -39,6 +39,9 @@ type Replicas interface {
 
 // Executor runs plans on the replicas of one node. It is safe for concurrent use.
 type Executor struct {
+	SessionLease time.Duration // Tests may change it before a query.
+
+	held       sessionTable
 	replicas   Replicas
 	budget     *resources.Budget
 	pinned     pinnedMemtables
@@ -50,6 +53,7 @@ type Executor struct {
 func NewExecutor(replicas Replicas, budget *resources.Budget) *Executor {
 	const partitionCount = 16
 	return &Executor{
+		SessionLease: plan.SessionLease, held: sessionTable{sessions: map[uint64]*heldSession{}},
 		replicas: replicas, budget: budget, results: cache.New[resultKey, *shardResult](budget.Node, partitionCount),
 		selections: cache.New[selectionKey, cachedSelections](budget.Node, partitionCount),
 	}
@@ -61,6 +65,7 @@ type shardTask struct {
 	snapshot   *store.Snapshot
 	selections []catalog.Selection // Nil if countSeries did not retain them. They must not be modified.
 	version    catalogVersion      // Of selections.
+	isHeld     bool                // The snapshot is that of a session, so no other may replace it.
 }
 
 // execution runs a plan on the local replicas of some shards.
@@ -107,7 +112,12 @@ func (x *Executor) readShards(ctx context.Context, assigned plan.Assignment) []r
 
 // Execute passes the result of p on the assigned shards to sink, and charges usage.
 func (x *Executor) Execute(ctx context.Context, p *plan.Plan, assigned plan.Assignment, usage *resources.Account, sink pages.Sink) error {
-	results := x.readShards(ctx, assigned)
+	var results []replica.ReadResult
+	if p.Session.ID != 0 {
+		results = x.readSessionShards(ctx, p, assigned)
+	} else {
+		results = x.readShards(ctx, assigned)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	e := &execution{executor: x, plan: p, account: usage, sink: sink, ctx: ctx, cancel: cancel, tasks: make([]shardTask, 0, len(results))}
@@ -117,7 +127,7 @@ func (x *Executor) Execute(ctx context.Context, p *plan.Plan, assigned plan.Assi
 	var answer pages.Header
 	for index, result := range results {
 		if result.Err == nil {
-			e.tasks = append(e.tasks, shardTask{shard: assigned.Shards[index], snapshot: result.Snapshot})
+			e.tasks = append(e.tasks, shardTask{shard: assigned.Shards[index], snapshot: result.Snapshot, isHeld: p.Session.ID != 0})
 			continue
 		}
 		answer.RefusedShards = append(answer.RefusedShards, assigned.Shards[index])
@@ -173,6 +183,9 @@ func (e *execution) takeTask() *shardTask {
 // renewSnapshot moves a task that has not begun to the shard's current state, and reports whether it could.
 // That is linearizable, because the new snapshot is taken during the query.
 func (t *shardTask) renewSnapshot() bool {
+	if t.isHeld {
+		return false
+	}
 	renewed := t.snapshot.Renew()
 	if renewed == nil {
 		return false

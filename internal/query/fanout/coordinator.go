@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ type coordinator struct {
 	account    *resources.Account
 	relay      *relayOutput   // Nil on the node that received the query.
 	decoder    *pages.Decoder // Nil on a relay that forwards the pages.
+	session    *Session       // Nil unless the snapshots are held.
 	tasks      sync.WaitGroup
 	streams    chan struct{} // Semaphore of maxStreams.
 
@@ -95,7 +97,7 @@ func (d *Dispatcher) newCoordinator(ctx context.Context, cancel context.CancelCa
 }
 
 // coordinate runs p to its end. finish, if not nil, runs after the last page.
-func (d *Dispatcher) coordinate(ctx context.Context, p *plan.Plan, visited directory.ReadPlan, decoder *pages.Decoder, finish Finisher) error {
+func (d *Dispatcher) coordinate(ctx context.Context, p *plan.Plan, session *Session, visited directory.ReadPlan, decoder *pages.Decoder, finish Finisher) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	shards := visited.Shards
@@ -105,9 +107,9 @@ func (d *Dispatcher) coordinate(ctx context.Context, p *plan.Plan, visited direc
 		}
 	}
 	c := d.newCoordinator(ctx, cancel, p, len(shards))
-	c.decoder = decoder
+	c.decoder, c.session = decoder, session
 	first := attempt{Assignment: plan.Assignment{Shards: shards, Conditions: visited.Conditions, Linearizable: p.Consistency == plan.ConsistencyLeader}}
-	if len(shards) > 0 && first.Linearizable && prefersOwnReplicas(p, len(shards)) {
+	if len(shards) > 0 && first.Linearizable && prefersOwnReplicas(p, len(shards)) && session.findBoundShard(shards) < 0 {
 		first.Confirmed = d.Config.Engine.ReadWithPeers(ctx, shards)
 	}
 	first.maySpread = first.Linearizable && len(shards) <= maxOwnReadingShards && prefersOwnReplicas(p, len(shards))
@@ -144,7 +146,8 @@ func (c *coordinator) dispatch(current attempt) {
 	c.bypassDamagedReplicas(current, nodes)
 	shardsByNode := map[topology.NodeID][]topology.ShardID{}
 	for index, shard := range current.Shards {
-		shardsByNode[nodes[index]] = append(shardsByNode[nodes[index]], shard)
+		node := cmp.Or(c.session.findBoundNode(shard), nodes[index])
+		shardsByNode[node] = append(shardsByNode[node], shard)
 	}
 	remainingCount := len(shardsByNode)
 	for node, shards := range shardsByNode {
@@ -189,6 +192,10 @@ func (c *coordinator) retry(failed attempt, cause error) {
 	failed.IsRelayed = false
 	failed.maySpread = false
 	failed.failureCount++
+	if index := c.session.findBoundShard(failed.Shards); index >= 0 && failed.failureCount >= maxBoundAttempts {
+		c.cancel(fmt.Errorf("%w: shard %d: %s", plan.ErrSnapshotLost, failed.Shards[index], cause.Error()))
+		return
+	}
 	if failed.failureCount == 1 {
 		failed.deadline = time.Now().Add(c.dispatcher.RetryTimeout)
 	} else if time.Now().After(failed.deadline) {

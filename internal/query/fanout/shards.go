@@ -20,6 +20,13 @@ var errOutdatedPlan = errors.New("the list of shards is outdated")
 
 // VisitShards runs p on the shards that its selectors need, and passes their pages to decoder. finish may be nil.
 func (d *Dispatcher) VisitShards(ctx context.Context, p *plan.Plan, decoder *pages.Decoder, finish Finisher) error {
+	session, err := d.beginSessionRead(ctx, p)
+	if err != nil {
+		return err
+	}
+	if session != nil {
+		defer session.finishRead()
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	expire := func() { cancel(plan.NewTimeoutError(p.Timeout)) }
@@ -29,13 +36,13 @@ func (d *Dispatcher) VisitShards(ctx context.Context, p *plan.Plan, decoder *pag
 		if err != nil {
 			return err
 		}
-		err = d.coordinate(ctx, p, visited, decoder, finish)
+		err = d.coordinate(ctx, p, session, visited, decoder, finish)
 		if !errors.Is(err, errOutdatedPlan) {
 			return err
 		}
 	}
 	for { // Only a greater shard count refutes this plan.
-		if err := d.coordinate(ctx, p, d.Config.Router.PlanAllShards(), decoder, finish); !errors.Is(err, errOutdatedPlan) {
+		if err := d.coordinate(ctx, p, session, d.Config.Router.PlanAllShards(), decoder, finish); !errors.Is(err, errOutdatedPlan) {
 			return err
 		}
 	}

@@ -58,6 +58,7 @@ func (s *stream) run() {
 }
 
 func (s *stream) readAnswer() error {
+	s.session.recordNode(s.node, nil)
 	if s.node == s.dispatcher.Config.Node {
 		// The execution owns the snapshots of s.confirmed, so it must run. A refusal ends it through the context.
 		_ = s.failQuery(s.buffers.Resize(resources.BaseBufferBytes))
@@ -80,6 +81,7 @@ func (s *stream) WriteHeader(answer pages.Header) error {
 		s.resumed.filter.restartRead()
 		s.current, s.cursors = s.resumed, []*cursor{s.resumed}
 	}
+	s.session.recordNode(s.node, s.Shards)
 	s.hasHeader = true
 	s.matchedCount = answer.SeriesCount
 	return s.recordReached(len(s.Shards), answer.SeriesCount)

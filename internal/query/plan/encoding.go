@@ -26,7 +26,9 @@ const (
 // AppendRequest appends the request that has another node execute p on assigned.
 func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
 	version := byte(protocolVersion)
-	if p.Aggregation.IsAnalysis() {
+	if p.Session.ID != 0 {
+		version = sessionProtocolVersion
+	} else if p.Aggregation.IsAnalysis() {
 		version = analysisProtocolVersion
 	}
 	dst = wire.AppendBool(append(dst, version, byte(p.Operation)), assigned.Linearizable)
@@ -56,8 +58,11 @@ func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
 		packing = packingWholeNames
 	}
 	dst = wire.AppendBool(append(dst, packing), p.FiltersLabels)
-	if version == analysisProtocolVersion {
+	if version >= analysisProtocolVersion {
 		dst = appendAnalysis(dst, aggregation)
+	}
+	if version == sessionProtocolVersion {
+		dst = appendSessionRead(dst, &p.Session, assigned.Shards)
 	}
 	return dst
 }
@@ -84,7 +89,7 @@ func AppendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
 func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	decoder := wire.NewDecoder(encoded)
 	version := decoder.Byte()
-	if version != protocolVersion && version != analysisProtocolVersion {
+	if version < protocolVersion || version > sessionProtocolVersion {
 		return nil, Assignment{}, fmt.Errorf("%w: query protocol version %d, expected %d", ErrUnavailable, version, protocolVersion)
 	}
 	readInt64 := func() int64 { return int64(decoder.Uvarint()) }
@@ -115,8 +120,11 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	if decoder.Len() > 0 {
 		p.FiltersLabels = decoder.Bool()
 	}
-	if version == analysisProtocolVersion {
+	if version >= analysisProtocolVersion {
 		decodeAnalysis(&decoder, aggregation)
+	}
+	if version == sessionProtocolVersion {
+		p.Session = decodeSessionRead(&decoder, assigned.Shards)
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, Assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -52,6 +52,7 @@ type Plan struct {
 	NeedsWholeNames bool
 	// AvoidsRelays is set on the coordinator if the groups are too many for a relay to hold.
 	AvoidsRelays bool
+	Session      SessionRead
 
 	// Evaluation is set by Prepare for OperationAggregate and OperationWindows.
 	Evaluation *aggregate.Plan

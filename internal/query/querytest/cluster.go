@@ -10,12 +10,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/replication/transport"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -206,6 +208,16 @@ func (c *Cluster) Compact() {
 		shard.Seal(store.Position{Index: c.index, Term: 1})
 		c.requireNoError(shard.Flush())
 		c.requireNoError(shard.Compact(context.Background()))
+	}
+}
+
+// WaitForReleasedSnapshots fails the test unless all snapshots are released sooner than the default lease of a session ends.
+func (c *Cluster) WaitForReleasedSnapshots() {
+	c.t.Helper()
+	for deadline := time.Now().Add(plan.SessionLease - time.Second); slices.ContainsFunc(c.stores, (*store.Store).HasSnapshots); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatal("a store has snapshots, expected none")
+		}
 	}
 }
 

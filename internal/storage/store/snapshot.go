@@ -51,6 +51,18 @@ func (s *Store) Snapshot() *Snapshot {
 	return snapshot
 }
 
+// Clone returns a snapshot of the same state, with readers of its own. s must not be released yet, and the caller must release both.
+func (s *Snapshot) Clone() *Snapshot {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	s.store.snapshotCount++
+	s.store.versions.PinVersion(s.state.Version)
+	return &Snapshot{
+		store: s.store, state: s.state, floors: s.floors, loggedFloors: s.loggedFloors, directions: s.directions,
+		cache: s.cache, seals: s.seals, definitionStep: s.definitionStep, ordinal: s.ordinal,
+	}
+}
+
 // pinDurable returns the state that the segments hold. Its catalog has all of their series.
 func (s *Store) pinDurable() *Snapshot {
 	s.mutex.Lock()

@@ -60,6 +60,9 @@ func (s *VersionSet) PinCurrent() *Version {
 	return s.current
 }
 
+// PinVersion adds a reference to a version that is pinned. It requires Options.Mutex.
+func (s *VersionSet) PinVersion(pinned *Version) { pinned.references++ }
+
 // PinFile keeps a file of a pinned or the current version on disk until UnpinFile. It requires Options.Mutex.
 func (s *VersionSet) PinFile(stored *StoredFile) { stored.references++ }
 
