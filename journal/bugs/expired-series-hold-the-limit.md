@@ -9,11 +9,13 @@
 **Rejected.** Dropping expired series. `silent_for` promises to list a sensor of which retention has left nothing, and needs its definition for that.
 
 **Fix.** A leader that would refuse a series first counts those without a reading or a rollup, in the background, and exempts them. The rows wait meanwhile.
-Only the leader applies the limit, so no entry, ID or format changes. A floor, a deletion or a new term invalidates the count, and it is repeated after 10 minutes.
+Only the leader applies the limit, so no entry, ID or format changes. A floor, a deletion or a new term invalidates the count.
 
-**What remains.** Expired series keep their memory until they are deleted (`TestExpiredSeriesKeepTheirMemoryUntilADeletion`). One that is written again stays exempt until the next count (`TestRewrittenExpiredSeriesCountAgainAfterTheRecount`).
-No fix of the latter was attempted: known series are always written, so the same writes in another order exceed the limit even with an exact count. The limit on memory holds in both cases, and the first is documented as a limit. The second stays a known issue (`TestKnownIssueRewrittenExpiredSeriesStaysExempt`), because an exact count would refuse the new series.
+**What remains.** Expired series keep their memory until they are deleted (`TestExpiredSeriesKeepTheirMemoryUntilADeletion`). Known series are always written, so those that return can exceed the limit (`TestExpiredSeriesReturnPastTheLimit`).
 
-**Cost.** One lookup of the latest reading per series and count, only on shards that have reached the limit. Not measured on a large shard.
+**Series that return.** One that was written again stayed exempt until a recount after 10 minutes. The store now keeps the set that it counted, and applying a row removes its series, so the recount is gone.
+Rows that are applied during the search would be missed, so a second search confirms the set once it is installed. Counting again for each new series would have made each wait for a scan of the shard.
+
+**Cost.** One lookup of the latest reading per series and count, a second for the expired ones, and a binary search per applied row, only on shards that have reached the limit. Not measured on a large shard.
 
 **Test.** `TestExpiredSeriesDoNotCountTowardTheLimit`.

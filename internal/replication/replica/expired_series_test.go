@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"math"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func (m *hostMesh) requireCommandOutcome(command []byte, expected Outcome) {
@@ -58,21 +56,29 @@ func newMeshWithRewrittenExpiredSeries(t *testing.T) *hostMesh {
 	return m
 }
 
-func TestRewrittenExpiredSeriesCountAgainAfterTheRecount(t *testing.T) {
+func TestRewrittenExpiredSeriesCountAgain(t *testing.T) {
 	m := newMeshWithRewrittenExpiredSeries(t)
-	m.runTicks(int(expiredRecountTicks))
 	m.requireCommandOutcome(encodeBatchAt(2*segment.Day, "fourth"), SeriesLimit)
 }
 
-func TestKnownIssueRewrittenExpiredSeriesStaysExempt(t *testing.T) {
-	m := newMeshWithRewrittenExpiredSeries(t)
-	part := m.startCommand(originNode, encodeBatchAt(2*segment.Day, "fourth"))
-	m.runTicks(ElectionTicks)
-	var err error
-	if part.Outcome == Committed {
-		err = errors.New("a fourth series with readings was committed, expected a refusal at the limit of 3")
-	} else if part.Outcome != SeriesLimit {
-		t.Fatalf("outcome is %d with reason %q, expected a commit or a refusal", part.Outcome, part.Reason)
+func TestExpiredSeriesReturnPastTheLimit(t *testing.T) {
+	m := newHostMesh(t)
+	m.nodes[leaderNode].options.SeriesLimitPerShard = 2
+	m.requireCommandOutcome(encodeSecondDayBatch("first"), Committed)
+	m.requireCommandOutcome(store.EncodeRetention(2*segment.Day, 2*segment.Day), Committed)
+	for _, field := range []string{"second", "third", "first"} {
+		m.requireCommandOutcome(encodeBatchAt(2*segment.Day, field), Committed)
 	}
-	knownissue.ExpectFailure(t, err)
+}
+
+func TestRewrittenExpiredSeriesCountsOnce(t *testing.T) {
+	m := newHostMesh(t)
+	m.nodes[leaderNode].options.SeriesLimitPerShard = 3
+	m.requireCommandOutcome(encodeSecondDayBatch("first"), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("second"), Committed)
+	m.requireCommandOutcome(store.EncodeRetention(2*segment.Day, 2*segment.Day), Committed)
+	for _, field := range []string{"third", "first", "first", "fourth"} {
+		m.requireCommandOutcome(encodeBatchAt(2*segment.Day, field), Committed)
+	}
+	m.requireCommandOutcome(encodeBatchAt(2*segment.Day, "fifth"), SeriesLimit)
 }

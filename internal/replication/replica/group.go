@@ -185,7 +185,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 		} else if !store.IsWrite(command) {
 			g.isSealDue = true
 			g.seriesRefusalExpiry = 0
-			g.expiredSeries.invalidateCount()
+			g.invalidateExpiredCount()
 		}
 	case consensus.EntrySeal:
 		g.sealMemtable()

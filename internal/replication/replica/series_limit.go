@@ -61,7 +61,7 @@ func (s *seriesMemory) findSeriesBudget(g *group) store.SeriesBudget {
 	usedBytes, limitBytes := s.options.Shared.CatalogMemory()
 	budget := store.SeriesBudget{SeriesCount: math.MaxInt32, SizeBytes: limitBytes - usedBytes}
 	if s.options.SeriesLimitPerShard > 0 {
-		expiredCount, _ := g.expiredSeries.getCount(g.term)
+		expiredCount, _ := g.getExpiredCount()
 		budget.SeriesCount = s.options.SeriesLimitPerShard - g.store.Catalog().SeriesCount() + expiredCount
 	}
 	if len(s.reports) > 0 {
@@ -79,7 +79,7 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
 	if g.shard == topology.MetadataShard {
 		return true
 	}
-	if expiredCount, _ := g.expiredSeries.getCount(g.term); expiredCount > 0 {
+	if expiredCount, _ := g.getExpiredCount(); expiredCount > 0 {
 		s.countExpiredSeries(g)
 	}
 	budget := s.findSeriesBudget(g)

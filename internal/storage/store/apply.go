@@ -33,6 +33,9 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	}
 	s.mutex.Lock()
 	undefinedCount := s.active.AddRows(rows, s.catalog.Load(), s.floors.Readings)
+	if len(s.expiredSeries) > 0 {
+		s.removeWrittenFromExpired(rows)
+	}
 	s.definitionStep = s.catalogState.lastStep // Only this goroutine, or an install instead of it, changes that.
 	if header.HasID {
 		recordsCompleteness := header.HasCompleteOmissions && s.shared.NeedsCompletenessRecord(header)

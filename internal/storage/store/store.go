@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
@@ -52,6 +53,9 @@ type Store struct {
 	seals          []sealRecord      // Oldest first. Never modified in place.
 	partial        partialDownload
 	snapshotCount  int // The number of unreleased snapshots.
+	// expiredSeries is the result of CountExpiredSeries, without the series that were written since.
+	expiredSeries      series.Set
+	expiredSeriesCount int
 }
 
 // Seal freezes what was applied since the last seal as a pending segment that ends at last, even if it is
