@@ -59,7 +59,16 @@ The series limit, the directory limit and a shard's floor refused lines after ot
 
 A limit that is reached between the lookup and the write still gives a partial write, and says so. That includes shards that each fit into a node's series memory, but not together. The cost was not measured.
 A retry said "nothing was stored" although its first attempt had stored lines, if a limit or a floor came between the two. So a refusal of a batch with an ID first looks that ID up, and a recorded batch is completed as a partial write.
-The refusal itself is not recorded, which lets the sender reuse the ID for corrected lines, and lets a delayed attempt through (`TestKnownIssueDelayedAttemptOfARejectedAtomicWriteIsStored`).
+At first the refusal was not recorded, which let a delayed attempt through, and a malformed line skipped the lookup, although a node of 0.5.0 may have stored the other lines.
+Now each shard logs the ID with all its rows as omissions before the 400. A shard that has the ID with other omissions turns the request into a partial write.
+
+| Record | Why not, or why |
+|---|---|
+| The Go client's cancellation | A node of 0.5.0 answers a line protocol retry of a canceled ID with 204 |
+| Under a derived ID, which keeps the sender's free | The delayed write would not meet it |
+| **Every row as omitted** | Chosen. Every release reports those lines. It costs a batch record per line, and corrected lines need a new ID |
+
+A malformed line is refused by every attempt once the format is 6, so it takes only the lookup, and leaves the ID free.
 Wrong guess: that the lookup flag could be set last. Writing the header clears the flag of the omissions, and the shard took them for malformed rows.
 
 ## A model of the answers

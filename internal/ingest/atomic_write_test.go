@@ -1,16 +1,15 @@
 package ingest
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func TestShardLimitRejectsAllLinesOfAnAtomicWrite(t *testing.T) {
@@ -33,7 +32,7 @@ func TestShardLimitRejectsAllLinesOfAnAtomicWrite(t *testing.T) {
 					}
 					requireReadings(t, engine, expected)
 
-					request = newRequestWithID(id, valid)
+					request = newRequestWithID(id+id, valid) // The refusal has used up the ID.
 					request.RefusesPartialWrite = true
 					requireWritten(t, writer, request)
 					for reading := range maps.Keys(expected) {
@@ -125,20 +124,66 @@ func TestRejectedRetryOfAnAtomicWriteReportsWhatItsFirstAttemptStored(t *testing
 	}
 }
 
-// The same request without accept_partial=false records its refusal.
-func TestKnownIssueDelayedAttemptOfARejectedAtomicWriteIsStored(t *testing.T) {
-	engine := &ingesttest.Engine{SeriesLimit: 1}
+func writeAtomically(writer *Writer, id, body string) error {
+	request := newRequestWithID(id, body)
+	request.RefusesPartialWrite = true
+	return writer.WriteLines(request)
+}
+
+func requireNothingStored(t *testing.T, engine *ingesttest.Engine, err error) {
+	t.Helper()
+	if failure := requireClass(t, err, Invalid); failure.IsPartial || len(engine.Readings()) > 0 {
+		t.Fatalf("actual %v with %d readings, expected that nothing was stored", failure, len(engine.Readings()))
+	}
+}
+
+func TestRefusalOfAnAtomicWriteIsFinal(t *testing.T) {
+	for _, turbineCount := range []int{0, 10} {
+		engine := &ingesttest.Engine{SeriesLimit: 10}
+		body := formatTurbineLines(turbineCount, 1, 5) + "m,turbine=t0 a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1,j=1,k=1 5\n"
+		requireNothingStored(t, engine, writeAtomically(newTestWriter(engine), "id", body))
+		engine.SeriesLimit = 0
+		requireNothingStored(t, engine, writeAtomically(newTestWriter(engine), "id", body))
+
+		// A node of 0.5.0 ignores the parameter.
+		if lines := listInvalidLines(t, newTestWriter(engine).WriteLines(newRequestWithID("id", body))); len(lines) != turbineCount+1 || len(engine.Readings()) > 0 {
+			t.Errorf("without the parameter, the lines %v were refused and %d readings stored, expected all and none", lines, len(engine.Readings()))
+		}
+	}
+}
+
+func TestAttemptBetweenTheLookupAndTheRefusalMakesAPartialWrite(t *testing.T) {
+	body := formatTurbineLines(10, 1, 5) + "m,turbine=t0 v=1i 1\n"
+	engine := &ingesttest.Engine{}
+	isOtherAttemptDone := false
+	engine.Intercept = func(part *replica.Part, isBackfill bool, apply func()) {
+		if header, rows, _ := row.ParseBatch(part.Command); !header.IsLookup && len(rows) == 0 && !isOtherAttemptDone {
+			isOtherAttemptDone = true
+			requireClass(t, newTestWriter(engine).WriteLines(newRequestWithID("id", body)), Invalid)
+		}
+		refuseTimestampOne(part, isBackfill, apply)
+	}
+	if failure := requireClass(t, writeAtomically(newTestWriter(engine), "id", body), Invalid); !failure.IsPartial || len(failure.Lines) != 1 || len(engine.Readings()) != 10 {
+		t.Errorf("actual %v with %d readings, expected a partial write of 10", failure, len(engine.Readings()))
+	}
+}
+
+// A node of 0.5.0 writes as this one does without the parameter.
+func TestMalformedAtomicWriteAgreesWithAnAttemptAtAnEarlierRelease(t *testing.T) {
+	body := formatTurbineLines(10, 1, 5) + "m v=\n"
+	engine := &ingesttest.Engine{}
 	writer := newTestWriter(engine)
-	write := func() error {
-		request := newRequestWithID("id", "m,turbine=t0 a=1,b=1 5\n")
-		request.RefusesPartialWrite = true
-		return writer.WriteLines(request)
+	requireClass(t, writer.WriteLines(newRequestWithID("earlier", body)), Invalid)
+	if failure := requireClass(t, writeAtomically(writer, "earlier", body), Invalid); !failure.IsPartial || len(failure.Lines) != 1 {
+		t.Errorf("the retry of a stored batch got %v, expected a partial write without one line", failure)
 	}
-	requireClass(t, write(), Invalid)
-	engine.SeriesLimit = 2
-	var err error
-	if write() == nil {
-		err = errors.New("a second attempt was stored, expected the refusal of the first to be final")
+
+	engine = &ingesttest.Engine{}
+	writer = newTestWriter(engine)
+	writer.config.Format = new(topology.ClusterFormat)
+	requireNothingStored(t, engine, writeAtomically(writer, "later", body))
+	if lines := listInvalidLines(t, newTestWriter(engine).WriteLines(newRequestWithID("later", body))); len(lines) != 11 || len(engine.Readings()) > 0 {
+		t.Errorf("a delayed attempt refused the lines %v and stored %d readings, expected all and none", lines, len(engine.Readings()))
 	}
-	knownissue.ExpectFailure(t, err)
+	requireNoMemoryHeld(t, writer)
 }

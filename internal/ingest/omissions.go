@@ -12,7 +12,7 @@ import (
 // A shard records a batch ID even if some lines were refused, and stores nothing of a retry. So each part says what
 // was omitted, and the shard refuses those lines in every retry (journal/partial-batches.md).
 
-var errOmitted = errors.New("an earlier attempt with this Idempotency-Key refused the line and stored the others; send the line under a new Idempotency-Key")
+var errOmitted = errors.New("an earlier attempt with this Idempotency-Key refused the line; send the line under a new Idempotency-Key")
 
 // maxUnroutedOmissions bounds the lines that a full directory refuses, times the parts, which each list all of them.
 const maxUnroutedOmissions = 1 << 18

@@ -34,6 +34,8 @@ type requestState struct {
 	scopeViolation *Error // Set by checkSeries.
 	// refusesPartialWrite is Request.RefusesPartialWrite.
 	refusesPartialWrite bool
+	// hasMalformedLines means that the parser has rejected lines, and none for its age.
+	hasMalformedLines bool
 	// fragmentCount is the number of rows that may share their source and timestamp with others.
 	fragmentCount int
 	joiner        row.Joiner

@@ -62,7 +62,9 @@ func (r *requestState) submitParts() error {
 	if err := r.lookUpUncachedSources(); err != nil {
 		return err
 	}
-	r.joinParts()
+	if !r.refusesPartialWrite { // Its refusal needs the rows of single lines.
+		r.joinParts()
+	}
 	if err := r.admitParts(); err != nil {
 		return err
 	}
@@ -79,7 +81,7 @@ func (r *requestState) submitParts() error {
 		detachOmissions(pending)
 		r.learnResolutions(pending)
 		if r.refusesPartialWrite && tally == (outcomeTally{}) && areAllRefused(pending) {
-			if err := r.rejectUnlessRecorded(pending); err != nil {
+			if err := r.rejectUnlessStored(pending, pending); err != nil {
 				return err
 			}
 		}

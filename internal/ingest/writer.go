@@ -267,8 +267,8 @@ func (r *requestState) writeParsedRows(request *Request, protocol Protocol, prec
 	if err != nil {
 		return err
 	}
-	mayHaveStoredLines := r.hasID && r.requiredFloor != math.MinInt64 // An earlier attempt can precede the floor.
-	if r.refusesPartialWrite && r.invalidCount > 0 && !mayHaveStoredLines {
+	r.hasMalformedLines = r.invalidCount > 0 && r.requiredFloor == math.MinInt64
+	if r.refusesPartialWrite && r.invalidCount > 0 && !r.hasID { // With an ID, another attempt may have stored lines.
 		return r.reportRejections(request, false)
 	}
 	r.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -17,9 +18,10 @@ func TestLimitsStoreNothingWithoutAcceptPartial(t *testing.T) {
 		return strings.ReplaceAll("mast1 speed=V 1\nmast2 speed=V 1\nmast3 speed=V 1\nmast4 speed=V 1\nmast5 speed=V 1\n", "V", value)
 	}
 	requireWrite(t, node, "", formatFarmLines("north", 0, 4, 0)+formatValidLines("0i"), http.StatusNoContent)
+	acceptsPartial := false
 	requireAnswer := func(batchID, body string, expectedStatus int, expectedText string) {
 		t.Helper()
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, node.URL+"/api/v3/write_lp?accept_partial=false&precision=nanosecond", strings.NewReader(body))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, fmt.Sprintf("%s/api/v3/write_lp?precision=nanosecond&accept_partial=%t", node.URL, acceptsPartial), strings.NewReader(body))
 		requireNoError(t, err)
 		if batchID != "" {
 			request.Header.Set("Idempotency-Key", batchID)
@@ -35,12 +37,24 @@ func TestLimitsStoreNothingWithoutAcceptPartial(t *testing.T) {
 	for length := range 50 {
 		wideLine += ",f" + strings.Repeat("x", length) + "=1i"
 	}
-	for _, batchID := range []string{"", "id"} {
-		for _, rejected := range []string{wideLine + " 1\n", formatFarmLines("north", 4, 5, 1)} {
-			requireAnswer(batchID, formatValidLines("1i")+rejected, http.StatusBadRequest, "nothing was stored, because accept_partial is false; line 6")
-			requireValues(t, cluster, node, "speed", 5, 0)
-		}
+	for batchID, rejected := range map[string]string{"series": wideLine + " 1\n", "directory": formatFarmLines("north", 4, 5, 1)} {
+		body := formatValidLines("1i") + rejected
+		requireAnswer("", body, http.StatusBadRequest, "nothing was stored, because accept_partial is false; line 6")
+		requireAnswer(batchID, body, http.StatusBadRequest, "nothing was stored, because accept_partial is false; line 6")
+		requireAnswer(batchID, body, http.StatusBadRequest, "nothing was stored")
+		requireValues(t, cluster, node, "speed", 5, 0)
 	}
+	// An attempt without the parameter shows what the shards have recorded.
+	refused := formatValidLines("1i") + wideLine + " 1\n"
+	requireAnswer("recorded", refused, http.StatusBadRequest, "nothing was stored")
+	acceptsPartial = true
+	requireAnswer("recorded", refused, http.StatusBadRequest, "6 invalid lines")
+	requireValues(t, cluster, node, "speed", 5, 0)
+	malformed := formatValidLines("3i") + "mast1 speed=\n"
+	for _, acceptsPartial = range []bool{true, false} {
+		requireAnswer("malformed", malformed, http.StatusBadRequest, "partial write: 1 invalid lines")
+	}
+	requireValues(t, cluster, node, "speed", 5, 3)
 	for range 2 {
 		requireAnswer("id", formatValidLines("2i"), http.StatusNoContent, "")
 	}
