@@ -2,6 +2,8 @@ package client
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +44,55 @@ func TestRebuiltBatchWithABucketAliasIsStoredOnce(t *testing.T) {
 				expected[ingesttest.Reading{Series: fmt.Sprintf("v{%s=wind,_measurement=m,%s=%d}", row.BucketLabel, tag, index), Timestamp: 1}] = "2i"
 			}
 			requireReadings(t, engine, expected)
+		}
+	}
+}
+
+func TestRebuiltBatchWithABucketAliasThatWasDividedIsStoredOnce(t *testing.T) {
+	const rowCount = 1600
+	batch := &Batch{ID: "id"}
+	for index := range rowCount {
+		source, err := NewSource("wind/autogen", "m", map[string]string{"mast": fmt.Sprint(index % 20)})
+		requireNoError(t, err)
+		requireNoError(t, batch.Add(source, time.Unix(0, int64(index)), Int("v", 1)))
+	}
+	for _, releasedCount := range []int{0, rowCount / 3, rowCount} {
+		proxy, engine, config := startFaultyProxy(t)
+		config.SplitLargeBatches = true
+		released, _ := startClient(t, config)
+		proxy.setPolicy(func(bodyBytes int) proxyAction {
+			switch {
+			case bodyBytes > 2*minSplitBytes:
+				return http.StatusRequestEntityTooLarge
+			case releasedCount < rowCount && len(engine.Readings()) >= releasedCount && bodyBytes > minSplitBytes/4:
+				return http.StatusUnauthorized // The program ends between two pieces.
+			}
+			return forwardRequest
+		})
+		// The client of 0.5.0 sends the names as given.
+		_, err := deliverRows(&deliveryPlan{client: released, id: batch.ID, rows: batch.rows, fingerprint: xxh3.Hash(batch.rows), deliveries: new([]*delivery)})
+		earlier := engine.Readings()
+		if (err == nil) != (releasedCount == rowCount) || len(earlier) < releasedCount {
+			t.Fatalf("release 0.5.0 stored %d readings and returned %v, expected at least %d", len(earlier), err, releasedCount)
+		}
+		proxy.setPolicy(func(int) proxyAction { return forwardRequest })
+		client, ctx := startClient(t, config)
+		storedTimes := map[int64]bool{}
+		for reading := range earlier {
+			storedTimes[reading.Timestamp] = true
+		}
+		for range 4 {
+			engine.ClearReadings() // Whatever is applied again reappears.
+			requireNoError(t, client.Write(ctx, batch))
+			for reading := range engine.Readings() {
+				if storedTimes[reading.Timestamp] || strings.Contains(reading.Series, "autogen") {
+					t.Fatalf("after %d readings of release 0.5.0, the client stored %v, expected only new readings in the bucket wind", len(earlier), reading)
+				}
+				storedTimes[reading.Timestamp] = true
+			}
+			if len(storedTimes) != rowCount {
+				t.Fatalf("%d readings are stored after %d of release 0.5.0, expected %d", len(storedTimes), len(earlier), rowCount)
+			}
 		}
 	}
 }

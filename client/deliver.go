@@ -61,7 +61,7 @@ type deliveryPlan struct {
 	fingerprint uint64
 	// aliasedRows holds the rows as given if a bucket of theirs is not normalized. It is nil in a successor.
 	aliasedRows []byte
-	// changesShards means that the delivery only cancels its ID, and that its successors have the normalized rows.
+	// changesShards means that the delivery only cancels its ID, as do its successors; see chooseBucketNames.
 	changesShards bool
 	// deliveries collects the deliveries of the batch and its successors.
 	deliveries *[]*delivery
@@ -129,7 +129,7 @@ func listStoredRows(deliveries []*delivery) (indexes []int) {
 		for _, p := range d.parts {
 			for _, pending := range p.rows {
 				// An earlier Client may have stored the successors that this one has not reached.
-				if p.succession == underSameID || p.succession == underNewID && d.isInherited {
+				if p.succession == underSameID || p.succession != noSuccessor && d.isInherited {
 					appliedIndexes = append(appliedIndexes, pending.index)
 				} else if p.isFinished && p.err == nil && p.succession == noSuccessor {
 					indexes = append(indexes, pending.index)
@@ -382,5 +382,9 @@ func (d *delivery) finishDelivery() (refused []RefusedRow, err error) {
 		}
 		refused = append(refused, more...)
 	}
-	return refused, err
+	more, successorErr := d.deliverNormalizedRows()
+	if successorErr != nil {
+		return nil, successorErr
+	}
+	return append(refused, more...), err
 }

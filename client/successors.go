@@ -32,9 +32,10 @@ type rowSpan struct{ start, end int }
 type succession uint8
 
 const (
-	noSuccessor succession = iota
-	underNewID             // The shard has canceled the ID.
-	underSameID            // The shard has applied the part, which is too large to ask for its refused rows at once.
+	noSuccessor          succession = iota
+	underNewID                      // The shard has canceled the ID.
+	underSameID                     // The shard has applied the part, which is too large to ask for its refused rows at once.
+	underNormalizedNames            // No shard has stored the rows under their bucket alias, and none will.
 )
 
 func (p *part) finishWithSuccessor(kind succession) {
@@ -100,6 +101,8 @@ func (d *delivery) cancelParts(target *node, parts []*part, refusal error, maySp
 				recorded = append(recorded, p)
 			case results[index].Outcome == binarywrite.Committed:
 				p.finishWithSuccessor(underSameID)
+			case results[index].Outcome == binarywrite.Canceled && d.changesShards && (round == 1 || d.isIndivisible()):
+				p.finishWithSuccessor(underNormalizedNames)
 			case results[index].Outcome == binarywrite.Canceled && round == 1 && !maySplit:
 				p.isFinished = true
 			default:
@@ -135,11 +138,9 @@ func (d *delivery) retainTurbines(target *node, parts []*part) error {
 	return nil
 }
 
-// planSuccessors returns the deliveries that continue the finished parts of d, in the order of their rows.
-// Their IDs and spans depend on those of d alone, so every Client that sends the batch arrives at the same ones.
-func (d *delivery) planSuccessors() (plans []*deliveryPlan) {
-	for _, kind := range [...]succession{underSameID, underNewID} {
-		var indexes []int
+// listContinuedRows returns the ascending indexes of the rows whose part in one of deliveries has the succession kind.
+func listContinuedRows(deliveries []*delivery, kind succession) (indexes []int) {
+	for _, d := range deliveries {
 		for _, p := range d.parts {
 			if p.succession == kind {
 				for _, pending := range p.rows {
@@ -147,9 +148,18 @@ func (d *delivery) planSuccessors() (plans []*deliveryPlan) {
 				}
 			}
 		}
-		slices.Sort(indexes)
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+// planSuccessors returns the deliveries that continue the finished parts of d, in the order of their rows.
+// Their IDs and spans depend on those of d alone, so every Client that sends the batch arrives at the same ones.
+func (d *delivery) planSuccessors() (plans []*deliveryPlan) {
+	for _, kind := range [...]succession{underSameID, underNewID} {
+		indexes := listContinuedRows([]*delivery{d}, kind)
 		count := 1
-		if kind == underSameID || d.client.config.SplitLargeBatches && !d.changesShards {
+		if kind == underSameID || d.client.config.SplitLargeBatches {
 			count = pieceCount
 		}
 		for piece, length := 0, d.span.end-d.span.start; piece < count && len(indexes) > 0; piece++ {
@@ -163,10 +173,7 @@ func (d *delivery) planSuccessors() (plans []*deliveryPlan) {
 				span: span, predecessor: d, indexes: indexes[:rowCount], isRecorded: kind == underSameID,
 			}
 			if kind == underNewID {
-				plan.id, plan.isInherited = deriveBatchID(d.id, fmt.Sprint(span.start, span.end)), d.isInherited
-			}
-			if kind == underNewID && d.changesShards {
-				plan.id, plan.rows = deriveBatchID(d.id, "bucket"), normalizeBuckets(d.rows)
+				plan.id, plan.isInherited, plan.changesShards = deriveBatchID(d.id, fmt.Sprint(span.start, span.end)), d.isInherited, d.changesShards
 			}
 			plans = append(plans, plan)
 			indexes = indexes[rowCount:]

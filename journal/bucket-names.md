@@ -21,7 +21,9 @@ so a row that would move keeps its name; refusing it would lose it.
 
 A program that built a batch again with an upgraded Go client got another fingerprint, because `NewSource` normalized the name. A batch with the program's own ID now keeps the names as given, in the spool too.
 If no row would move, it is sent normalized under that fingerprint. Otherwise the client cancels the ID on the old shards, and delivers the rows of those that lacked it as a normalized successor. A lookup would have needed a new message, which 0.5.0 refuses.
-One case is still stored twice, and merged later: such a batch that 0.5.0 had divided after a 413, since its shards show only the cancellation.
+A batch that 0.5.0 had divided after a 413 was stored twice, since its shards show only the cancellation. Now an earlier cancellation makes the client cancel the four successors too, and so on down.
+Each row ends as stored under some ID or canceled under all, which no later client can change. The latter go into one normalized successor of the whole batch; one per piece would change its ID with the depth of the search.
+The client's own cancellation looks like that of 0.5.0, so each repetition searches one level deeper, down to pieces of 4 KiB. `SplitLargeBatches` must be as it was, as for any successor.
 
 Stored data is merged by export, import and deletion. Merging at read time would have had to resolve duplicates between two series on different shards.
 
