@@ -28,9 +28,10 @@ type ShardStatus struct {
 	CommitIndex uint64 `json:"commit_index"`
 	MovingTo    string `json:"moving_to"`
 	Replicas    []struct {
-		Node       string `json:"node"`
-		State      string `json:"state"`
-		MatchIndex uint64 `json:"match_index"`
+		Node         string `json:"node"`
+		State        string `json:"state"`
+		MatchIndex   uint64 `json:"match_index"`
+		AppliedIndex uint64 `json:"applied_index"`
 	} `json:"replicas"`
 }
 
@@ -105,17 +106,19 @@ func (c *Cluster) WaitUntilReady() {
 	}
 }
 
-// WaitUntilCaughtUp waits until every replica holds all that was committed
-// before the call. All nodes must be running; writes may continue.
+// WaitUntilCaughtUp waits until every replica has applied all that was committed
+// before the call, so that follower reads show it. All nodes must be running; writes may continue.
 func (c *Cluster) WaitUntilCaughtUp() {
 	c.t.Helper()
 	c.WaitUntilReady()
 	c.WaitUntil("every replica has caught up", c.NewCatchUpCheck())
 }
 
-// NewCatchUpCheck returns a function that returns nil once every replica holds all that was committed before its first call.
+// NewCatchUpCheck returns a function that returns nil once every replica has applied all that was committed before its first call.
 func (c *Cluster) NewCatchUpCheck() func() error {
-	targets := map[uint32]uint64{}
+	// A new leader's commit index may be below an acknowledged entry, but the end of its log is not.
+	type logEnd struct{ term, index uint64 }
+	targets := map[uint32]logEnd{}
 	return func() error {
 		status, err := c.Nodes[0].Status()
 		if err != nil {
@@ -127,12 +130,18 @@ func (c *Cluster) NewCatchUpCheck() func() error {
 				lagging = fmt.Errorf("shard %d has no leader", shard.ID)
 				continue
 			}
-			if targets[shard.ID] == 0 {
-				targets[shard.ID] = shard.CommitIndex
+			target := targets[shard.ID]
+			if target.term != shard.Term && (target.index == 0 || shard.CommitIndex < target.index) {
+				target = logEnd{term: shard.Term}
+				for _, replica := range shard.Replicas {
+					target.index = max(target.index, replica.MatchIndex)
+				}
+				targets[shard.ID] = target
 			}
 			for _, replica := range shard.Replicas {
-				if replica.MatchIndex < targets[shard.ID] {
-					lagging = fmt.Errorf("shard %d on %s has match_index %d, expected %d", shard.ID, replica.Node, replica.MatchIndex, targets[shard.ID])
+				if min(replica.MatchIndex, replica.AppliedIndex) < target.index {
+					lagging = fmt.Errorf("shard %d on %s has match_index %d and applied_index %d, expected %d",
+						shard.ID, replica.Node, replica.MatchIndex, replica.AppliedIndex, target.index)
 				}
 			}
 		}
