@@ -436,15 +436,20 @@ func TestObjectThatIsLostBeforeItsStubIsFetchedIsUploadedAgain(t *testing.T) {
 
 // After the copy of c's disk, its object merges with later ones, which have readings and series that the survivor's log lacks.
 func TestSurvivorOnAnOldDiskRebuildsDeletedObjects(t *testing.T) {
-	runTieredScenario(t, 3, func(s *scenario, first *segment.Listing) {
+	runTieredScenario(t, 3, func(s *scenario, _ *segment.Listing) {
 		writeField := func(name string, slot int) {
-			s.commit(s.newBatch(true, s.shards, &request{lines: []line{{slot: slot, fields: []row.NamedField{{Name: name, Value: row.IntValue(1)}}}}}))
+			fields := []row.NamedField{{Name: name, Value: row.IntValue(1)}}
+			s.commit(s.newBatch(true, s.shards, &request{lines: []line{{turbine: 2, slot: slot, fields: fields}}}))
 		}
+		writeField("f0", 0)
+		writeField("f0", slotsPerDay)
+		s.tierEverything(s.model)
+		lost := s.model.listObjects()[0]
 		s.c.stop(false)
 		old := s.c.copyDisk(s.c.witness)
 		s.c.start()
-		for slot := 5 * slotsPerDay; s.hasObject(first); slot++ {
-			writeField("abandoned", slot%slotsPerDay)
+		for slot := 5 * slotsPerDay; s.hasObject(lost); slot++ {
+			writeField("f1", slot%slotsPerDay)
 			s.commit(s.newReading(slot))
 			s.tierEverything(s.model)
 			s.runFor(time.Second)
@@ -453,7 +458,7 @@ func TestSurvivorOnAnOldDiskRebuildsDeletedObjects(t *testing.T) {
 		s.c.restoreDisk(old, false)
 		s.c.start()
 		s.keepOnlyC()
-		writeField("recovered", 6*slotsPerDay) // It gets the index of the abandoned field.
+		writeField("f2", 6*slotsPerDay) // It gets the index of f1.
 		if !s.runUntil(healTimeout, func() bool { return s.runQuery(s.c, readingsQuery) == nil }) {
 			s.fail("the survivor cannot read: %v", s.runQuery(s.c, readingsQuery))
 		}
