@@ -56,7 +56,7 @@ type serverCommand struct {
 	TieringS3Endpoint string `name:"tiering-s3-endpoint" group:"Tiering" env:"SENSORLOG_TIERING_S3_ENDPOINT,SENSORLOG_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3-compatible server of sensorlog tiering (default: Amazon S3). The credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, an AWS profile or a role."`
 	TieringS3Region   string `name:"tiering-s3-region" group:"Tiering" env:"SENSORLOG_TIERING_S3_REGION,SENSORLOG_S3_REGION,AWS_REGION,AWS_DEFAULT_REGION" placeholder:"NAME" help:"Region of its bucket (default: as the server reports)."`
 
-	Shards      int           `group:"Placement" help:"Number of shards, fixed when the cluster is created (default: 120)."`
+	Shards      int           `group:"Placement" help:"Number of shards of a new cluster (default: 120). sensorlog shard add raises it later."`
 	ShardKey    string        `group:"Placement" help:"Tag that selects a source's shard, fixed when the cluster is created (default: turbine)."`
 	LocalityKey *string       `group:"Placement" placeholder:"TAG" help:"Tag whose sources are kept on few shards, fixed when the cluster is created. An empty value hashes the shard key instead (default: farm)."`
 	GroupSize   int           `group:"Placement" default:"112" help:"Most turbines of one farm that are assigned to one shard together. A smaller value spreads a small fleet over more machines."`

@@ -45,6 +45,8 @@ type modelGroup struct {
 	leader           topology.ReplicaID
 	commitIndex      topology.LogIndex
 	matchIndexes     map[topology.ReplicaID]topology.LogIndex
+	// awaitsFounders means that the group was added, and that its voters have not all run at once since.
+	awaitsFounders bool
 }
 
 // modelController is one term of the controller. A deposed one commits nothing, but goes on with its tasks.
@@ -70,6 +72,8 @@ type controlSimulation struct {
 	groups     map[topology.ShardID]*modelGroup
 	controller *modelController
 	generation uint32
+	// loggedShardCount is what every node reports.
+	loggedShardCount int
 	// history lists every action that took effect.
 	history []string
 }
@@ -134,8 +138,10 @@ func (s *controlSimulation) runFor(duration time.Duration) {
 		}
 		delete(s.events, s.tick)
 		for _, group := range s.clusterMap.Groups {
-			s.replicate(group.Shard)
-			s.checkGroup(group.Shard)
+			if s.foundGroup(group) {
+				s.replicate(group.Shard)
+				s.checkGroup(group.Shard)
+			}
 		}
 	}
 }
@@ -189,7 +195,7 @@ func (s *controlSimulation) observeNodes(clusterMap *clustermap.Map) *observatio
 		if node.isDown || s.isMessageLost() {
 			continue
 		}
-		reports[id] = &observation.NodeReport{FreeBytes: 1 << 40, CoreCount: 4}
+		reports[id] = &observation.NodeReport{FreeBytes: 1 << 40, CoreCount: 4, LoggedShardCount: s.loggedShardCount}
 		if node.hasFailedDisk {
 			reports[id].DiskFailure = "input/output error"
 		}
@@ -298,7 +304,7 @@ func (s *controlSimulation) performAction(c *modelController, action rules.Actio
 	if node == nil || node.isDown {
 		return rules.Result{Err: errNoReply}
 	}
-	if node.clusterMap.Group(shard).Version < action.Group.Version {
+	if known := node.clusterMap.Group(shard); known == nil || known.Version < action.Group.Version {
 		node.clusterMap = c.clusterMap
 	}
 	if node.clusterMap.Group(shard).Version != action.Group.Version {

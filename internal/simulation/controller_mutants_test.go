@@ -1,6 +1,9 @@
 package simulation
 
-const controllerScript = "simulation.TestControllerHealsThroughFaults"
+const (
+	controllerScript  = "simulation.TestControllerHealsThroughFaults"
+	addedShardsScript = "simulation.TestControllerAddsShardsThroughFaults"
+)
 
 // controllerMutants each remove one rule of the controller.
 var controllerMutants = []mutant{
@@ -16,6 +19,13 @@ var controllerMutants = []mutant{
 	}},
 	{"controller updates a group of another version", "cluster/controller/rules.TestGroupUpdateFailsAfterAnotherChangeOfTheGroup", false, []substitution{
 		{"cluster/controller/rules/action.go", "if group.Version != a.Group.Version {", "if false {"},
+	}},
+	{"controller activates shards without a leader", addedShardsScript, false, []substitution{
+		{"cluster/controller/rules/shards.go", "return observed.FindLeader(shard) == nil", "return false"},
+	}},
+	{"controller ignores the logged shard count", addedShardsScript, false, []substitution{
+		{"cluster/controller/rules/shards.go", "knownCount := observed.CountKnownShards()", "knownCount := 0"},
+		{"cluster/controller/rules/shards.go", "loggedCount > next.CountActiveShards()", "loggedCount < 0"},
 	}},
 	{"controller does not heal around a failed disk", controllerScript, false, []substitution{
 		{"cluster/controller/rules/nodes.go", "h.failed[id] = true", "h.failed[id] = false"},

@@ -269,8 +269,12 @@ func (r *directoryRun) deleteTurbine(f *frontend, turbine *fleetTurbine) {
 		panic(err)
 	}
 	var parts []replica.Part
+	shardCount := f.router.ShardCount()
 	for _, shard := range f.router.ListCurrentShards(buildSelector("turbine", turbine.name)) {
 		parts = append(parts, replica.Part{Shard: shard, Command: command})
+	}
+	if r.addsShards {
+		f.addNonces(parts, shardCount)
 	}
 	f.Write(parts, time.Now().Add(writeTimeout))
 	if slices.ContainsFunc(parts, func(part replica.Part) bool { return part.Outcome != replica.Committed }) {

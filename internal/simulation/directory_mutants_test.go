@@ -1,6 +1,9 @@
 package simulation
 
-const directoryTest = "simulation.TestDirectoryUnderFaults"
+const (
+	directoryTest   = "simulation.TestDirectoryUnderFaults"
+	addedShardsTest = "simulation.TestAddedShardsUnderFaults"
+)
 
 // directoryMutants each remove one rule of docs/reference/directory.md.
 var directoryMutants = []mutant{
@@ -35,6 +38,24 @@ var directoryMutants = []mutant{
 		{"cluster/directory/table.go", "Generation: t.epoch}", "}"},
 		{"cluster/directory/inventory.go", "generation = found.rebuiltEpoch", "generation = 0"},
 		{"cluster/directory/inventory.go", "generations[name] = v.rebuiltEpoch", "generations[name] = 0"},
+	}},
+	{"reader of all shards ignores the logged count", addedShardsTest, false, []substitution{
+		{"cluster/directory/reads.go", "failed.ShardCount <= c.ShardCount", "true"},
+	}},
+	{"shard accepts a deletion that states a lower count", "replication/replica.TestDeletionThatStatesALowerShardCountIsRefused", false, []substitution{
+		{"replication/replica/deletion_nonce.go", " || p.nonce.ShardCount < g.store.FindShardCount()", ""},
+	}},
+	{"directory uses added shards without logging their count", addedShardsTest, false, []substitution{
+		{"cluster/directory/added_shards.go", "markers := s.listCountMarkers(shardCount)", "var markers [][]byte"},
+	}},
+	{"added shard does not know its turbines' generation", addedShardsTest, false, []substitution{
+		{"cluster/directory/added_shards.go", "int(shard) >= usedCount && epoch > 0", "false"},
+	}},
+	{"rebuild omits added shards", addedShardsTest, false, []substitution{
+		{"cluster/directory/rebuild.go", "shardCount := s.router.ShardCount() //", "shardCount := s.config.ShardCount //"},
+		{"cluster/directory/rebuild.go", "s.prepareShards(len(previous.loads), shardCount)", "s.prepareShards(shardCount, shardCount)"},
+		{"cluster/directory/rebuild.go", "range slices.Sorted(maps.Keys(previous.turbines))", "range slices.Sorted(maps.Keys(previous.turbines))[:0]"},
+		{"cluster/directory/rebuild.go", "if found.shardCount > shardCount {", "if false {"},
 	}},
 	{"rebuild forgets deleted turbines", directoryTest, false, []substitution{
 		{"cluster/directory/inventory.go", "if !hasSeries[name] {", "if false {"},

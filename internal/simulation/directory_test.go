@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"flag"
 	"io"
 	"maps"
@@ -48,7 +49,9 @@ type directoryRun struct {
 	currentTask *task
 	// hasDisaster means that two nodes are lost for good during the run. areFaultsPaused is set around that.
 	hasDisaster, areFaultsPaused bool
-	markerLossRate               float64
+	// addsShards makes each frontend call Server.Run, and deletions use nonces.
+	addsShards     bool
+	markerLossRate float64
 	// idleNode, unless nil, gets only the final reads, so that its cache is from before the loss of two nodes.
 	idleNode *node
 	// survivors has the only voter of each group that was recovered by force.
@@ -56,8 +59,13 @@ type directoryRun struct {
 }
 
 func TestDirectoryUnderFaults(t *testing.T) {
+	runDirectorySeeds(t, (*directoryRun).runWorkload, directoryPaths)
+}
+
+// runDirectorySeeds runs script with each seed, and requires that each of requiredPaths occurs.
+func runDirectorySeeds(t *testing.T, script func(*directoryRun), requiredPaths []string) {
 	if *traceSeed != 0 {
-		runDirectorySeed(t, *traceSeed, os.Stdout)
+		runDirectoryScript(t, *traceSeed, os.Stdout, script)
 		return
 	}
 	var nextSeed, failureCount atomic.Uint64
@@ -67,7 +75,7 @@ func TestDirectoryUnderFaults(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := nextSeed.Add(1) - 1; i < *directorySeedCount && failureCount.Load() < *maxFailures; i = nextSeed.Add(1) - 1 {
-				counts, isPassed := runDirectorySeed(t, *firstSeed+i, nil)
+				counts, isPassed := runDirectoryScript(t, *firstSeed+i, nil, script)
 				if !isPassed {
 					failureCount.Add(1)
 				}
@@ -84,7 +92,7 @@ func TestDirectoryUnderFaults(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%12d %s", total[name], name)
 	}
-	for _, name := range directoryPaths {
+	for _, name := range requiredPaths {
 		if total[name] == 0 {
 			t.Errorf("no seed reached %q", name)
 		}
@@ -222,13 +230,17 @@ func runDirectoryScript(t *testing.T, seed uint64, trace io.Writer, script func(
 
 func (r *directoryRun) runWorkload() {
 	r.drawSettings()
+	r.runDrawnWorkload(r.hasDisaster)
+}
+
+func (r *directoryRun) runDrawnWorkload(schedulesDisaster bool) {
 	r.startCluster()
 	r.repeat(r.settings.writeInterval, r.startWrite)
 	r.repeat(60*time.Millisecond, r.startRead)
 	r.repeat(700*time.Millisecond, r.startDeletion)
 	r.repeat(pick(r.simulation, 2*time.Second, 6*time.Second, time.Minute), r.startRebuild)
 	r.repeat(r.settings.faultInterval, r.injectFault)
-	if r.hasDisaster {
+	if schedulesDisaster {
 		r.schedule(2*time.Second+r.delay(faultDuration/2), r.loseTwoNodes)
 	}
 	r.runFor(faultDuration)
@@ -298,6 +310,9 @@ func (r *directoryRun) findFrontend(n *node) *frontend {
 		Queue: admission.NewQueue(4), Memory: memory.NewBudget(1 << 30),
 	})
 	r.frontends[n.process] = f
+	if r.addsShards {
+		f.Go(func() { f.server.Run(context.Background()) })
+	}
 	return f
 }
 

@@ -21,6 +21,8 @@ type clusterView struct {
 	placement map[topology.ShardID][]topology.NodeID
 	// founders are each group's first voters; founding are those that have never left.
 	founders, founding map[topology.ShardID][]topology.NodeID
+	// pendingShards are the added shards that await their first leaders.
+	pendingShards []topology.ShardID
 }
 
 // diskCopy is an old state of a node.
@@ -98,14 +100,18 @@ func (n *node) start() {
 	p.deliver(s.delay(3*time.Second), p.refreshView)
 }
 
-func (n *node) drawOptions(p *process) replica.HostOptions {
-	s := n.s
+func (n *node) listFoundingReplicas() map[topology.ShardID][]topology.NodeID {
 	founding := map[topology.ShardID][]topology.NodeID{}
 	for shard, nodes := range n.view.founding {
 		if slices.Contains(nodes, n.id) {
 			founding[shard] = n.view.founders[shard]
 		}
 	}
+	return founding
+}
+
+func (n *node) drawOptions(p *process) replica.HostOptions {
+	s := n.s
 	var budget *memory.Budget
 	if n.id == s.settings.nodeWithoutSeriesMemory {
 		budget = memory.NewBudget(1 << 30)
@@ -113,9 +119,10 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 	}
 	return replica.HostOptions{
 		Node: n.id, FS: n.disk, Directory: "/data", Witness: (*processWitness)(p), Machine: n.machine,
-		Placement: n.view.placement, FoundingReplicas: founding, IsFoundingOver: n.hasLostData,
+		Placement: n.view.placement, FoundingReplicas: n.listFoundingReplicas(), IsFoundingOver: n.hasLostData, PendingShards: n.view.pendingShards,
 		CatchUp: s.settings.catchUp, EntryRetentionBytes: 8 * s.settings.sealBytes, SeriesLimitPerShard: s.settings.seriesLimit,
 		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, ControlBytes: s.settings.controlBytes, WorkerCount: 2, MaxBatchDelay: p.batchDelay,
+		ReadClock:              func() time.Duration { return s.now },
 		TransferBytesPerSecond: pick[int64](s, 0, 8<<10, 64<<10),
 		ObserveEntry: func(shard topology.ShardID, index topology.LogIndex, entry *consensus.Entry) {
 			if s.observer != nil {

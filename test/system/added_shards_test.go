@@ -1,11 +1,15 @@
 package system
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +17,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -45,6 +50,55 @@ func requireRefusedCommand(t *testing.T, node *harness.Node, expectedText string
 	t.Helper()
 	if output, err := node.Run(arguments...); err == nil || !strings.Contains(output+err.Error(), expectedText) {
 		t.Fatalf("%v: error %v and output %q, expected a failure with %q", arguments, err, output, expectedText)
+	}
+}
+
+// requireRoutesStatusOfEarlierClient asks for a route like the Go client of release 0.5.0, which sends no binarywrite.AddedShardsHeader.
+func requireRoutesStatusOfEarlierClient(t *testing.T, node *harness.Node, turbine string, expectedStatus int) {
+	t.Helper()
+	key := sharding.Key{Turbine: sharding.HashName([]byte(turbine)), Farm: sharding.HashName([]byte("south"))}
+	body := binarywrite.RoutesRequest{ClusterHash: readJSON[binarywrite.Cluster](t, node, binarywrite.Path).Hash(), Demands: []sharding.Demand{{Key: key, Weight: 1}}}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, node.URL+binarywrite.RoutesPath, bytes.NewReader(body.Encode()))
+	requireNoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != expectedStatus {
+		t.Errorf("the request for the route of %s got status %d, expected %d", turbine, response.StatusCode, expectedStatus)
+	}
+}
+
+// startShardAddition repeats sensorlog shard add beside a schedule of faults, until it succeeds. It draws no random number.
+// The result waits for that, and requires the exact count, and series on the added shards.
+func startShardAddition(t *testing.T, cluster *harness.Cluster, previousCount int) (requireUsed func()) {
+	const addedCount = 6
+	node, urls := cluster.Nodes[0], strings.Join(cluster.URLs(), ",")
+	var running sync.WaitGroup
+	var err error
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		for deadline := time.Now().Add(2 * harness.Timeout); time.Now().Before(deadline) && t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			if _, err = node.Run("shard", "add", fmt.Sprint(addedCount), "--from", fmt.Sprint(previousCount), "--url", urls); err == nil {
+				t.Log("the added shards serve")
+				return
+			}
+		}
+	})
+	return func() {
+		running.Wait()
+		requireNoError(t, err)
+		cluster.WaitUntil("the added shards have series", func() error {
+			body, err := node.Get("/api/v1/cluster")
+			var status clusterstatus.Status
+			if err := errors.Join(err, json.Unmarshal([]byte(body), &status)); err != nil {
+				return err
+			}
+			hasSeries := func(shard clusterstatus.ShardStatus) bool { return shard.SeriesCount != nil && *shard.SeriesCount > 0 }
+			if len(status.Shards) != previousCount+addedCount || !slices.ContainsFunc(status.Shards[previousCount:], hasSeries) {
+				return fmt.Errorf("the cluster has %d shards, expected %d and series beyond the first %d", len(status.Shards), previousCount+addedCount, previousCount)
+			}
+			return nil
+		})
 	}
 }
 
@@ -85,6 +139,8 @@ func TestAddedShardsTakeNewTurbines(t *testing.T) {
 	writeUntilAcknowledged(cluster, first, "new", newBatch)
 	writeThroughClient(100, 107)
 	requireSeriesOnShards(t, cluster, 2, 9)
+	requireRoutesStatusOfEarlierClient(t, first, "t100", http.StatusOK)
+	requireRoutesStatusOfEarlierClient(t, first, "t106", http.StatusServiceUnavailable)
 	writeUntilAcknowledged(cluster, second, "correction", formatFarmLines("north", 0, 18, 2)+formatHashedLines(2))
 	requireRetriesIgnored := func(cluster *harness.Cluster) {
 		t.Helper()

@@ -316,6 +316,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 		retentionCommand: []string{"retention", "set", "--readings", "forever", "--confirm"},
 	}
 	backups := newBackups(s.workload, s.dashboards)
+	requireAddedShardsUsed := func() {}
 	const episodesPerPlacementChange = 5
 	for episode, index := range s.random.Perm(len(faults)) {
 		if (episode+1)%episodesPerPlacementChange == 0 && seed%2 == 1 && episode/episodesPerPlacementChange < len(placementChanges) {
@@ -328,6 +329,9 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 		if episode == 3 || episode == len(faults)-3 {
 			backups.startBackup()
 		}
+		if hasChurn && episode == 2+int(seed%5) {
+			requireAddedShardsUsed = startShardAddition(t, cluster, options.Shards)
+		}
 		s.runEpisode(faults[index])
 		if objectFaults := listObjectFaults(objects); objects != nil && episode%6 == 5 {
 			s.runEpisode(objectFaults[episode/6%len(objectFaults)])
@@ -337,6 +341,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 	if objects != nil {
 		requireTieredData(t, cluster, objects)
 	}
+	requireAddedShardsUsed()
 	backups.verifyRestores()
 	finishDashboards(t, cluster, s.dashboards)
 	s.finishAndVerify()
@@ -356,7 +361,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 // instead, or N consecutive ones from SENSORLOG_TEST_SEED. One seed in three uses five nodes.
 func TestRandomFaults(t *testing.T) { runSeeds(t, []int{1, 3, 5}, false) }
 
-// TestRandomFaultsWithChurn is TestRandomFaults while farms grow, series are deleted, readings expire and the directory is rebuilt.
+// TestRandomFaultsWithChurn is TestRandomFaults while farms grow, series are deleted, readings expire, shards are added and the directory is rebuilt.
 func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, []int{2, 4}, true) }
 
 func runSeeds(t *testing.T, seeds []int, hasChurn bool) {

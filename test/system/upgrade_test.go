@@ -68,6 +68,7 @@ func testUpgrade(t *testing.T, previousBinary string) {
 				if upgradedIndex == len(w.cluster.Nodes)-1 {
 					break
 				}
+				requireRefusedCommand(w.t, upgraded, "first upgrade every node", "shard", "add", "1")
 				for index, node := range w.cluster.Nodes {
 					if index > upgradedIndex {
 						w.cluster.SetBinary(previousBinary)

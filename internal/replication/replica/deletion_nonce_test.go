@@ -6,6 +6,8 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
@@ -105,4 +107,27 @@ func TestNonceThatExpiresWhileSelectorsAreMatchedDeletesNothing(t *testing.T) {
 		return m.now
 	}
 	m.requireDeletion(originNode, nonce, Invalid, 0)
+}
+
+func TestDeletionThatStatesALowerShardCountIsRefused(t *testing.T) {
+	m := newNonceMesh(t)
+	nonce := m.issueNonce()
+	m.startCommand(originNode, store.EncodeMarkers(0, store.ListShardCountMarkers(5)...))
+	m.runTicks(4 * ElectionTicks)
+	m.requireDeletion(originNode, nonce, Invalid, 1)
+	withoutNonce := m.startCommand(originNode, m.deletion)
+	m.runTicks(4 * ElectionTicks)
+	if withoutNonce.Outcome != Invalid {
+		t.Errorf("a deletion without a nonce has outcome %d, expected Invalid", withoutNonce.Outcome)
+	}
+	renewed := nonce.Renew(m.issueNonce())
+	if renewed.ShardCount != 5 {
+		t.Fatalf("the renewed nonce has the shard count %d, expected 5", renewed.ShardCount)
+	}
+	m.requireDeletion(originNode, renewed, Committed, 2)
+	empty := m.startCommand(originNode, encodeTestDeletion(t, segment.NoTime))
+	m.runTicks(4 * ElectionTicks)
+	if empty.Outcome != Committed {
+		t.Errorf("an empty deletion has outcome %d with reason %q, expected Committed", empty.Outcome, empty.Reason)
+	}
 }

@@ -132,6 +132,9 @@ func (h *proposalHandler) handleCommand(g *group, p *proposal) {
 		h.answer(g, p, Described, g.store.Catalog().DescribeSources(store.ListLookupKeys(p.data[RequestIDBytes:])).Encode())
 	case len(p.data) == RequestIDBytes:
 		h.answer(g, p, Invalid, []byte("the command is empty"))
+	case store.IsDeletion(p.data[RequestIDBytes:]) && !store.IsEmptyDeletion(p.data[RequestIDBytes:]) && g.store.FindShardCount() > 0:
+		// Only a nonce states the sender's shard count. A node sends none while its map precedes topology.Format6.
+		h.answer(g, p, Invalid, []byte("the sender's cluster map lacks the added shards"))
 	case store.IsDeletion(p.data[RequestIDBytes:]):
 		h.deletions.queueDeletion(g, p)
 	default:

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -40,6 +41,11 @@ func EncodeDeletion(selectors []string, times row.TimeRange) ([]byte, error) {
 
 // IsDeletion reports whether command has the type that EncodeDeletion returns.
 func IsDeletion(command []byte) bool { return len(command) > 0 && command[0] == commandDeletion }
+
+// IsEmptyDeletion reports whether a result of EncodeDeletion covers no time, so that it only drops superseded markers.
+func IsEmptyDeletion(command []byte) bool {
+	return bytes.HasPrefix(command, segment.AppendTimeRange([]byte{commandDeletion, commandVersion}, segment.NoTime))
+}
 
 // selectorCompiler keeps the last compiled selectors, because all shards of a node get the same deletion.
 type selectorCompiler struct {

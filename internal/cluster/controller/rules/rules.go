@@ -101,13 +101,13 @@ func (s *State) chooseTasks(observed *observation.Snapshot, moves []placement.Mo
 
 // ChangeMap applies decision to next, which may follow the observed map by several versions, and reports whether it changed next.
 func (s *State) ChangeMap(decision Decision, next *clustermap.Map) (isChanged bool) {
-	isChanged = s.nodes.updateMap(next, decision.time) || len(decision.weights) > 0
+	isChanged = adoptKnownShards(next, decision.observed) // A leaving node may hold one of their replicas.
+	isChanged = s.nodes.updateMap(next, decision.time) || len(decision.weights) > 0 || isChanged
 	// An earlier release must be able to decode the map from which it learns of its removal, so the format waits for that push.
 	if decision.time.Sub(s.nodes.removalTime) > next.ScaleInterval(3*rpc.CallTimeout, 10*time.Millisecond) {
 		isChanged = raiseFormat(next, decision.observed) || isChanged
 	}
 	isChanged = clearFounderDiskIDs(next, decision.observed) || isChanged
-	isChanged = adoptKnownShards(next, decision.observed) || isChanged
 	isChanged = activatePendingShards(next, decision.observed) || isChanged
 	for shard, weight := range decision.weights {
 		next.Group(shard).Weight = weight
