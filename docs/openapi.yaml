@@ -273,6 +273,38 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Series"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/changes:
+    parameters:
+      - {$ref: "#/components/parameters/match"}
+      - {$ref: "#/components/parameters/readPrecision"}
+      - {name: cursor, in: query, required: true, schema: {type: string}, description: "now, snapshot for all stored readings first, or the cursor of an earlier answer"}
+      - {name: follow, in: query, schema: {type: boolean, default: false}, description: "Continue after the writes that were acknowledged before the request"}
+      - {name: step, in: query, schema: {type: string}, description: "List the changed buckets of this length: a duration, or day, week, month or year"}
+      - {name: offset, in: query, schema: {type: string}, description: "Shift of the buckets from the Unix epoch"}
+      - {name: time_zone, in: query, schema: {type: string}, description: "IANA time zone of a calendar step"}
+      - {name: format, in: query, schema: {type: string, enum: [json, compact], default: json}, description: "Format of the response"}
+    get:
+      summary: The change feed. See changes.md
+      x-roles: [read]
+      responses:
+        "200":
+          description: Events, each on one line or in pages. A failure in mid-stream aborts the response
+          content:
+            application/x-ndjson: {schema: {type: string}}
+            application/vnd.sensorlog.changes: {schema: {type: string, format: binary}}
+        "410": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: The change feed. See changes.md
+      x-roles: [read]
+      responses:
+        "200":
+          description: Events, each on one line or in pages. A failure in mid-stream aborts the response
+          content:
+            application/x-ndjson: {schema: {type: string}}
+            application/vnd.sensorlog.changes: {schema: {type: string, format: binary}}
+        "410": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/query:
     parameters:
       - {$ref: "#/components/parameters/expression"}

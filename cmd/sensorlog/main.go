@@ -31,6 +31,7 @@ type commandLine struct {
 	Generate     generateCommand     `cmd:"" help:"Print or send the telemetry of a synthetic fleet."`
 	Bench        benchCommand        `cmd:"" help:"Measure a server under a synthetic fleet's load, and check the stored data."`
 	Query        queryCommand        `cmd:"" help:"Read latest values, readings, aggregates or gaps."`
+	Changes      changesCommand      `cmd:"" help:"Print the readings and deletions that follow a cursor, late ones included."`
 	List         listCommand         `cmd:"" help:"List sensors, turbines, labels, or the values of a label."`
 	Import       importCommand       `cmd:"" help:"Load CSV, line protocol or Parquet files."`
 	Export       exportCommand       `cmd:"" help:"Write readings or aggregates to a CSV, line protocol or Parquet file."`

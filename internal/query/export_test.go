@@ -58,3 +58,8 @@ func (s *Service) CountLeaderlessShards() int {
 
 // SetSessionLease must precede the first session.
 func (s *Service) SetSessionLease(lease time.Duration) { s.dispatcher.Executor.SessionLease = lease }
+
+// SetMemtableRetention must precede the first subscription.
+func (s *Service) SetMemtableRetention(retention time.Duration) {
+	s.dispatcher.Executor.MemtableRetention = retention
+}

@@ -51,6 +51,7 @@ type Service struct {
 		failures      *prometheus.CounterVec
 		refusals      prometheus.Counter // One of failures.
 		sharedAnswers prometheus.Counter
+		subscribers   prometheus.Gauge
 	}
 }
 
@@ -70,6 +71,7 @@ func NewService(config Config) *Service {
 	s.metrics.sharedAnswers = factory.NewCounter(prometheus.CounterOpts{
 		Name: "sensorlog_query_shared_answers_total", Help: "Queries of clients and nodes that were answered by one execution with equal ones.",
 	})
+	s.metrics.subscribers = factory.NewGauge(prometheus.GaugeOpts{Name: "sensorlog_query_subscribers", Help: "Answers of the change feed that this node sends."})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_running", Help: "Queries that this node coordinates or executes."},
 		func() float64 { return float64(s.budget.QueryCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of buffers, groups, label sets and the flushed memtables that queries still read."},

@@ -18,7 +18,7 @@ import (
 var scopedPaths = []string{
 	// These read through query.RestrictRequest.
 	"/api/v1/readings", "/api/v1/latest", "/api/v1/gaps", "/api/v1/aggregate", "/api/v1/states", "/query", "/api/v1/read",
-	"/api/v1/query", "/api/v1/query_range", "/api/v1/series", "/api/v1/labels", "/api/v1/label/{name}/values",
+	"/api/v1/query", "/api/v1/query_range", "/api/v1/series", "/api/v1/labels", "/api/v1/label/{name}/values", changesPath,
 	// These pass ingest.Request.Scope.
 	"/write", "/api/v2/write", influx3WritePath, "/api/v1/write", binarywrite.Path, binarywrite.RoutesPath,
 	// These remove what concerns other series.

@@ -28,6 +28,9 @@ type Server struct {
 	server                   *http1.Server
 	handler                  atomic.Pointer[http.Handler]
 	failure                  chan error
+	// stopping ends with the first Shutdown.
+	stopping context.Context
+	stop     context.CancelFunc
 }
 
 // Serve starts serving n, which need not be started, on a TCP listener.
@@ -37,6 +40,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 		listenAddress: listener.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(),
 		hostNames:     []string{extractHostName(config.HTTPAddress), extractHostName(config.AdvertisedHTTPAddress)},
 	}}
+	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.slowWriters = newSlowClients(config.Memory, memory.Writes)
 	s.slowReaders = newSlowClients(config.Memory, memory.Queries)
 	listener = poller.NewListener(listener, poller.Deferrable)
@@ -89,6 +93,7 @@ func (s *Server) buildRoutes() *routeTable {
 	registerBackupRoutes(routes, s.node)
 	registerWriteRoutes(routes, s.node.Writer)
 	registerReadRoutes(routes, s.node.Queries, s.node.Retention.ReadingsFloor)
+	registerChangesRoutes(routes, &changesHandler{service: s.node.Queries, clusterID: s.node.Writer.Cluster().ID, stopping: s.stopping, access: s.access})
 	registerPrometheusRoutes(routes, s.node.Queries, s.node.Retention.LoadSettings)
 	registerInfluxQLRoutes(routes, s.node.Queries, s.node.Retention, s.access.checkRequest)
 	routes.add("GET /{$}", rolePublic, console.ServeFile)
@@ -108,7 +113,10 @@ func (s *Server) setRoutes(routes *routeTable) {
 }
 
 // Shutdown stops accepting connections, and lets running requests finish until ctx ends.
-func (s *Server) Shutdown(ctx context.Context) { s.server.Shutdown(ctx) }
+func (s *Server) Shutdown(ctx context.Context) {
+	s.stop()
+	s.server.Shutdown(ctx)
+}
 
 // Failure delivers the error that ends the listener before Shutdown, if any.
 func (s *Server) Failure() <-chan error { return s.failure }

@@ -54,6 +54,16 @@ func loadZone(name string) (*time.Location, error) {
 	return location, nil
 }
 
+// NewLocator returns a function that finds the bucket of a timestamp. It is not safe for concurrent use.
+func (b Bucketing) NewLocator() (locate func(timestamp int64) row.TimeRange, err error) {
+	if err := b.validate(); err != nil {
+		return nil, err
+	}
+	locator := &bucketLocator{Bucketing: b}
+	locator.location, err = loadZone(b.Zone)
+	return locator.locate, err
+}
+
 // bucketLocator finds the bucket of a timestamp. It is not safe for concurrent use.
 type bucketLocator struct {
 	Bucketing

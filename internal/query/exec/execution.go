@@ -39,7 +39,8 @@ type Replicas interface {
 
 // Executor runs plans on the replicas of one node. It is safe for concurrent use.
 type Executor struct {
-	SessionLease time.Duration // Tests may change it before a query.
+	// Tests may change these fields before a query.
+	SessionLease, MemtableRetention time.Duration
 
 	held       sessionTable
 	replicas   Replicas
@@ -47,6 +48,9 @@ type Executor struct {
 	pinned     pinnedMemtables
 	results    *resultCache
 	selections *selectionCache
+
+	feedSelections *cache.Cache[selectionKey, *feedSelections]
+	feedMemtables  feedMemtables
 }
 
 // NewExecutor returns an Executor whose caches are part of the memory of the node that budget belongs to.
@@ -55,7 +59,9 @@ func NewExecutor(replicas Replicas, budget *resources.Budget) *Executor {
 	return &Executor{
 		SessionLease: plan.SessionLease, held: sessionTable{sessions: map[uint64]*heldSession{}},
 		replicas: replicas, budget: budget, results: cache.New[resultKey, *shardResult](budget.Node, partitionCount),
-		selections: cache.New[selectionKey, cachedSelections](budget.Node, partitionCount),
+		selections:        cache.New[selectionKey, cachedSelections](budget.Node, partitionCount),
+		MemtableRetention: defaultMemtableRetention, feedMemtables: feedMemtables{budget: budget},
+		feedSelections: cache.New[selectionKey, *feedSelections](budget.Node, partitionCount),
 	}
 }
 
@@ -66,6 +72,9 @@ type shardTask struct {
 	selections []catalog.Selection // Nil if countSeries did not retain them. They must not be modified.
 	version    catalogVersion      // Of selections.
 	isHeld     bool                // The snapshot is that of a session, so no other may replace it.
+	// index and term are those of the replica at the task's first snapshot.
+	index topology.LogIndex
+	term  topology.Term
 }
 
 // execution runs a plan on the local replicas of some shards.
@@ -127,7 +136,7 @@ func (x *Executor) Execute(ctx context.Context, p *plan.Plan, assigned plan.Assi
 	var answer pages.Header
 	for index, result := range results {
 		if result.Err == nil {
-			e.tasks = append(e.tasks, shardTask{shard: assigned.Shards[index], snapshot: result.Snapshot, isHeld: p.Session.ID != 0})
+			e.tasks = append(e.tasks, shardTask{shard: assigned.Shards[index], snapshot: result.Snapshot, isHeld: p.Session.ID != 0, index: result.Index, term: result.Term})
 			continue
 		}
 		answer.RefusedShards = append(answer.RefusedShards, assigned.Shards[index])

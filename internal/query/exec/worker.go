@@ -51,6 +51,7 @@ type worker struct {
 	sourceKey []byte
 
 	aggregator *aggregator
+	changes    *changeSender
 	sentTexts  map[string]struct{}
 }
 
@@ -62,6 +63,9 @@ func newWorker(ctx context.Context, owner *execution) *worker {
 	if owner.plan.Evaluation != nil {
 		w.aggregator = newAggregator(w)
 	}
+	if owner.plan.Operation == plan.OperationChanges {
+		w.changes = &changeSender{worker: w}
+	}
 	return w
 }
 
@@ -72,6 +76,10 @@ func (w *worker) run() (err error) {
 	defer func() { pages.ReleaseBuffer(w.encoder.Page) }()
 	w.openLatestOutput()
 	defer w.latest.close()
+	if w.changes != nil {
+		w.changes.output.Page = pages.AcquireBuffer()
+		defer func() { pages.ReleaseBuffer(w.changes.output.Page) }()
+	}
 	if err = w.pacer.Resume(w.ctx); err != nil {
 		return err
 	}
@@ -87,6 +95,9 @@ func (w *worker) run() (err error) {
 		if err = w.aggregator.flushGroups(); err != nil {
 			return err
 		}
+	}
+	if w.changes != nil {
+		return w.changes.flushPage()
 	}
 	return w.encoder.EmitPage(false)
 }
@@ -240,6 +251,9 @@ func (w *worker) processShard(task *shardTask) error {
 	w.reader = w.snapshot.NewReader()
 	if w.snapshot.HasStubs() {
 		w.reader.SetObjectAccess(store.ObjectAccess{Context: w.ctx, Block: w.waitForObject})
+	}
+	if w.changes != nil {
+		return w.changes.sendChanges(task)
 	}
 	if w.plan.Operation >= plan.OperationLabelNames {
 		return w.listLabels()

@@ -137,6 +137,9 @@ func (d *Dispatcher) coordinate(ctx context.Context, p *plan.Plan, session *Sess
 // prefersOwnReplicas reports whether sending the result would cost more than the work that it takes off the coordinator.
 // Aggregates stay with the leaders: their results are small, and one node then holds the cached state of each shard.
 func prefersOwnReplicas(p *plan.Plan, shardCount int) bool {
+	if p.Operation == plan.OperationChanges {
+		return !p.Feed.PrefersLeaders
+	}
 	return p.Operation == plan.OperationLatest || p.Operation == plan.OperationReadings && shardCount <= maxOwnReadingShards
 }
 

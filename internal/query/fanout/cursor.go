@@ -68,6 +68,9 @@ func (s *stream) holdPage(part *cursor, page []byte, unfinished bool) bool {
 		part.held.addPage(page, unfinished)
 		return true
 	}
+	if s.plan.Operation == plan.OperationChanges { // Its next round continues after the pages that have arrived.
+		return false
+	}
 	sizeBytes := part.held.sizeBytes + len(page)
 	mustHold := !s.isComparable(part) || s.plan.IsPromQL()
 	if s.relay != nil || !mustHold && sizeBytes > s.dispatcher.MaxHeldBytes { // The parent of a relay holds the pages back.

@@ -53,6 +53,9 @@ const maxLookupDuration = 10 * time.Second
 
 // planRead abandons a lookup that outlasts the timeout of p.
 func (d *Dispatcher) planRead(ctx context.Context, p *plan.Plan) (directory.ReadPlan, error) {
+	if p.Feed != nil && p.Feed.ReadsAllShards {
+		return d.Config.Router.PlanAllShards(), nil
+	}
 	selectors, isLinearizable := p.Selectors, p.Consistency == plan.ConsistencyLeader
 	lookUp := func() (visited directory.ReadPlan, err error) {
 		defer func() {
@@ -62,6 +65,8 @@ func (d *Dispatcher) planRead(ctx context.Context, p *plan.Plan) (directory.Read
 		}()
 		if visited, err = d.Config.Router.PlanRead(selectors, isLinearizable); err != nil {
 			err = fmt.Errorf("%w: %w", plan.ErrUnavailable, err)
+		} else if p.Feed != nil {
+			visited.Shards = p.Feed.AddShards(visited.Shards)
 		}
 		return visited, err
 	}

@@ -17,6 +17,8 @@ type Decoder struct {
 	VisitSeries   func(*Series) error
 	VisitText     func([]byte) error
 	VisitLatest   LatestVisitor
+	// VisitPage replaces the others for the pages of the change feed, which have records of their own.
+	VisitPage func([]byte) error
 
 	Series    Series
 	nameCount int            // Of latest.Names, within a page.
@@ -37,6 +39,9 @@ type DecoderBuffers struct {
 var DecoderBuffersPool = sync.Pool{New: func() any { return new(DecoderBuffers) }}
 
 func (d *Decoder) DecodePage(page []byte) (err error) {
+	if d.VisitPage != nil {
+		return d.VisitPage(page)
+	}
 	decoder := wire.NewDecoder(page)
 	d.nameCount = 0
 	pageNames := make([][]byte, 0, maxPageNameLists)

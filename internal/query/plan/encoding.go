@@ -64,6 +64,9 @@ func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
 	if version == sessionProtocolVersion {
 		dst = appendSessionRead(dst, &p.Session, assigned.Shards)
 	}
+	if p.Operation == OperationChanges {
+		dst = appendFeedRound(dst, p.Feed, assigned.Shards)
+	}
 	return dst
 }
 
@@ -125,6 +128,9 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	}
 	if version == sessionProtocolVersion {
 		p.Session = decodeSessionRead(&decoder, assigned.Shards)
+	}
+	if p.Operation == OperationChanges {
+		p.Feed = decodeFeedRound(&decoder, assigned.Shards)
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, Assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -30,10 +30,11 @@ const (
 	OperationSeries
 	OperationLabelNames
 	OperationLabelValues
+	OperationChanges
 )
 
 // OperationNames holds the label of each Operation in metrics.
-var OperationNames = []string{"readings", "latest", "aggregate", "gaps", "windows", "series", "label_names", "label_values"}
+var OperationNames = []string{"readings", "latest", "aggregate", "gaps", "windows", "series", "label_names", "label_values", "changes"}
 
 // Plan is a query in the form that every node executes. It is immutable once prepared.
 type Plan struct {
@@ -44,6 +45,7 @@ type Plan struct {
 	MinGap       time.Duration     // OperationGaps.
 	Windows      aggregate.Windows // OperationWindows.
 	LabelName    string            // OperationLabelValues.
+	Feed         *FeedRound        // OperationChanges.
 	// Now is the coordinator's clock, for the operations that depend on it, and otherwise 0.
 	Now int64
 	// PacksPages is set for a coordinator on another node.
@@ -61,9 +63,9 @@ type Plan struct {
 // Prepare validates p and fills in defaults and derived fields.
 func (p *Plan) Prepare() (err error) {
 	switch {
-	case p.Operation > OperationLabelValues || p.Consistency > ConsistencyFollower:
+	case p.Operation > OperationChanges || p.Consistency > ConsistencyFollower:
 		return fmt.Errorf("%w: operation %d with consistency %d", ErrInvalid, p.Operation, p.Consistency)
-	case len(p.Selectors) == 0 && p.Operation < OperationLabelNames:
+	case len(p.Selectors) == 0 && (p.Operation < OperationLabelNames || p.Operation == OperationChanges):
 		return fmt.Errorf("%w: match[] is missing, expected a selector such as power{turbine=\"t00412\"}", ErrInvalid)
 	case p.Timeout < 0 || p.Timeout > MaxTimeout:
 		return fmt.Errorf("%w: timeout %v is not between 0 and %v", ErrInvalid, p.Timeout, MaxTimeout)

@@ -18,6 +18,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/replication/transport"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -52,6 +53,7 @@ type Cluster struct {
 	fileSystem      *memfs.FS
 	stores          []*store.Store
 	index           topology.LogIndex
+	term            topology.Term
 	leaders         []topology.NodeID
 	refuse          func(node topology.NodeID, shard topology.ShardID) error
 
@@ -168,11 +170,16 @@ func MakeKey(namesAndValues ...string) []byte {
 
 // Write applies one row.
 func (c *Cluster) Write(key []byte, timestamp int64, fields ...row.NamedField) {
-	command := row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), key, timestamp, fields...)
+	c.WriteToShard(row.ShardOf(key, ShardKey, len(c.stores)), 0, key, timestamp, fields...)
+}
+
+// WriteToShard is Write for a source that a directory in the given epoch has assigned.
+func (c *Cluster) WriteToShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, key []byte, timestamp int64, fields ...row.NamedField) {
+	command := row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true, Epoch: sharding.JoinEpochs(epoch, 0)}), key, timestamp, fields...)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.index++
-	c.stores[row.ShardOf(key, ShardKey, len(c.stores))].Apply(c.index, command)
+	c.stores[shard].Apply(c.index, command)
 }
 
 // ApplyEverywhere applies a deletion or retention command to every shard.
@@ -201,14 +208,30 @@ func (c *Cluster) Delete(selector string, times row.TimeRange) {
 
 // Compact moves all readings to merged segments with rollups.
 func (c *Cluster) Compact() {
+	c.Flush()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, shard := range c.stores {
+		c.requireNoError(shard.Compact(context.Background()))
+	}
+}
+
+// Flush moves the readings of each memtable to a segment.
+func (c *Cluster) Flush() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.index++
 	for _, shard := range c.stores {
 		shard.Seal(store.Position{Index: c.index, Term: 1})
 		c.requireNoError(shard.Flush())
-		c.requireNoError(shard.Compact(context.Background()))
 	}
+}
+
+// SetEpoch makes every replica report a term of the given shard epoch.
+func (c *Cluster) SetEpoch(epoch uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.term = consensus.NewEpochTerm(epoch, 1)
 }
 
 // WaitForReleasedSnapshots fails the test unless all snapshots are released sooner than the default lease of a session ends.
@@ -273,7 +296,7 @@ func (e engine) Read(_ context.Context, shards []topology.ShardID, linearizable 
 			result.Err = e.refuse(e.node, shard)
 		}
 		if result.Err == nil {
-			result.Snapshot = e.stores[shard].Snapshot()
+			result.Snapshot, result.Index, result.Term = e.stores[shard].Snapshot(), e.index, e.term
 			if e.buildRacingCommand != nil {
 				e.index++
 				e.stores[shard].Apply(e.index, e.buildRacingCommand())

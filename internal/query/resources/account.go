@@ -29,6 +29,9 @@ func (b *Budget) OpenAccount(p *plan.Plan) *Account {
 	if p.Operation == plan.OperationLatest {
 		opened.DashboardTime = latestDashboardBudget
 	}
+	if p.Operation == plan.OperationChanges {
+		opened.Priority = admission.Scan
+	}
 	return opened
 }
 

@@ -32,6 +32,7 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 		rows, resolution = s.resolveNames(rows)
 	}
 	s.mutex.Lock()
+	s.active.RecordIndex(index)
 	undefinedCount := s.active.AddRows(rows, s.catalog.Load(), s.floors.Readings)
 	if len(s.expiredSeries) > 0 {
 		s.removeWrittenFromExpired(rows)

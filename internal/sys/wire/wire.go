@@ -138,3 +138,9 @@ func (d *Decoder) FixedBytes(size int) []byte {
 
 // Float64 reads one number of AppendFloats.
 func (d *Decoder) Float64() float64 { return math.Float64frombits(d.Uint64()) }
+
+// Varint reads a signed varint.
+func (d *Decoder) Varint() int64 {
+	zigzag := d.Uvarint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}

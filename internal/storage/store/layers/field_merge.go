@@ -120,6 +120,23 @@ func (r *Reader) Read(selection catalog.Selection, times row.TimeRange, firstInd
 	if err := r.LoadFragments(selection, times, firstIndex); err != nil || len(r.fragments) == 0 {
 		return err
 	}
+	return r.visitFragments(selection, times, visit)
+}
+
+// ReadSegment is Read for the segment with the given rank alone.
+func (r *Reader) ReadSegment(rank int, selection catalog.Selection, times row.TimeRange,
+	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
+) error {
+	r.BeginSource(selection)
+	if err := r.AddSegment(rank, times); err != nil || len(r.fragments) == 0 {
+		return err
+	}
+	return r.visitFragments(selection, times, visit)
+}
+
+func (r *Reader) visitFragments(selection catalog.Selection, times row.TimeRange,
+	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
+) error {
 	output := &r.collector
 	output.visit = visit
 	output.clear()

@@ -38,13 +38,15 @@ type Table struct {
 
 	// The owner's mutex guards these fields until the seal.
 	commandCount, RowCount uint32
-	sourceLimit            uint32 // The IDs below it are defined.
+	sourceLimit            uint32            // The IDs below it are defined.
+	nextIndex              topology.LogIndex // The log index that continues the last of indexRuns.
 	SizeBytes              int64
 	Times                  row.TimeRange
 	Batches                dedup.Records
 	Tombstones             []Tombstone
 	Listings               []*segment.Listing
 	sources                []row.SourceID // Those with rows, in the order of their first rows.
+	indexRuns              []indexRun
 	// DefinedFields lists the series that the commands defined, in order. Only the writer uses it until the seal.
 	DefinedFields []series.Range
 

@@ -1,0 +1,148 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/juniper-grid/sensorlog/internal/api/changepage"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
+)
+
+const (
+	changesPath = "/api/v1/changes"
+	// subscriberBufferBytes is the memory of a subscription between its rounds.
+	subscriberBufferBytes = 512 << 10
+)
+
+var (
+	changesParameters = []string{"match[]", "cursor", "follow", "step", "offset", "time_zone", "format", "precision"}
+	booleanChoices    = map[string]bool{"": false, "false": false, "true": true}
+	isCompactByFormat = map[string]bool{"": false, "json": false, format.CompactName: true}
+
+	errNodeStopping = fmt.Errorf("%w: the node is stopping; continue from the last cursor on another one", query.ErrUnavailable)
+)
+
+// changesHandler serves the change feed.
+type changesHandler struct {
+	service   *query.Service
+	clusterID string
+	// stopping ends once the node stops. A subscription would otherwise delay that.
+	stopping context.Context
+	access   *accessControl
+}
+
+func registerChangesRoutes(routes *routeTable, handler *changesHandler) {
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		routes.addNative(method+" "+changesPath, roleRead, changesParameters, admitQuery(handler.service, handler.serveChanges))
+	}
+}
+
+func (h *changesHandler) serveChanges(response http.ResponseWriter, request *http.Request, ticket *query.Ticket) {
+	answer := &changesAnswer{answerStream: answerStream{response: response, request: request, contentType: changepage.ContentType}}
+	defer answer.spool.Close()
+	subscription, err := h.parseSubscription(answer, ticket)
+	if err != nil {
+		writeQueryError(response, err)
+		return
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	defer context.AfterFunc(h.stopping, func() { cancel(errNodeStopping) })()
+	err = h.service.Changes(ctx, subscription, func(page []byte, isCursor bool) error {
+		if err := h.checkAccess(request); err != nil {
+			return err
+		}
+		return answer.writePage(page, isCursor)
+	})
+	if err == nil {
+		err = answer.writePiece(nil, query.PieceFlags{IsLast: true})
+	}
+	if err == nil {
+		return
+	}
+	if answer.hasStarted {
+		var last changepage.Encoder
+		last.AppendError(err.Error())
+		_ = answer.writePage(last.TakePage(), true) // The abort follows in any case.
+	} else if errors.Is(err, query.ErrCursorGone) {
+		writeError(response, http.StatusGone, "gone", err.Error())
+		return
+	}
+	answer.fail(err)
+}
+
+// checkAccess runs between the snapshot of a page and its sending. An answer can last for months,
+// in which its token may be revoked or expire, or the cluster may get its first one.
+func (h *changesHandler) checkAccess(request *http.Request) error {
+	permitted, refusal := h.access.authorizeRequest(request, route{pattern: request.Pattern, role: roleRead})
+	if refusal != nil {
+		return errors.New(refusal.message)
+	}
+	if permitted.Key() != scope.FromContext(request.Context()).Key() {
+		return errors.New("the scope of the token has changed since the request")
+	}
+	return nil
+}
+
+// parseSubscription also selects the format of answer.
+func (h *changesHandler) parseSubscription(answer *changesAnswer, ticket *query.Ticket) (query.Subscription, error) {
+	parameters := newReadParameters(answer.request)
+	if err := parameters.preparePatterns(ticket); err != nil {
+		return query.Subscription{}, err
+	}
+	subscription := query.Subscription{
+		Selectors: parameters.parseRequest().Selectors, Cursor: parameters.get("cursor"), ClusterID: h.clusterID,
+		Follows: parseChoice(parameters, "follow", booleanChoices, "true or false"), Bucketing: parameters.parseBucketing(),
+	}
+	answer.isEndless = subscription.Follows
+	precision := parameters.parsePrecision()
+	if isCompact := parseChoice(parameters, "format", isCompactByFormat, "json or compact"); !isCompact {
+		answer.contentType, answer.printer = format.ChangesContentType, format.NewChangePrinter(precision, answer.writeBytes)
+	} else if precision != 1 {
+		parameters.fail("precision is %.50q, but format=compact always has nanoseconds", parameters.get("precision"))
+	}
+	if subscription.Cursor == "" {
+		parameters.fail("cursor is missing, expected %s, %s for all stored data first, or the cursor of an earlier answer", query.CursorNow, query.CursorSnapshot)
+	}
+	if parameters.err != nil {
+		return subscription, parameters.err
+	}
+	return subscription, ticket.ChargeBuffers(subscriberBufferBytes)
+}
+
+// changesAnswer is the body of a subscription.
+type changesAnswer struct {
+	answerStream
+	isEndless bool
+	printer   *format.ChangePrinter // Nil for format=compact.
+	frame     []byte
+}
+
+func (a *changesAnswer) writePage(page []byte, mustFlush bool) (err error) {
+	if a.printer != nil {
+		err = a.printer.PrintPage(page)
+	} else {
+		a.frame = changepage.AppendFramedPage(a.frame[:0], page)
+		err = a.writeBytes(a.frame)
+	}
+	if err != nil || !mustFlush || !a.hasStarted {
+		return err
+	}
+	return http.NewResponseController(a.response).Flush()
+}
+
+// writeBytes does not spool an endless answer for HTTP/1.0, since no client can take a part of it for the whole.
+func (a *changesAnswer) writeBytes(data []byte) error {
+	if !a.isEndless {
+		return a.writePiece(data, query.PieceFlags{})
+	}
+	if !a.hasStarted {
+		a.response.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold the events back.
+	}
+	_, err := a.Write(data)
+	return err
+}

@@ -1,0 +1,267 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/api/changepage"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/query/pages"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+const (
+	// A subscriber that has caught up starts a round every activeRoundInterval, or every idleRoundInterval once it has had no event for idleDelay.
+	activeRoundInterval = 25 * time.Millisecond
+	idleRoundInterval   = 100 * time.Millisecond
+	idleDelay           = 5 * time.Second
+	// cursorInterval is the time after which a cursor is sent without an event, or in the middle of a round.
+	cursorInterval = 400 * time.Millisecond
+	// roundRetryTimeout is how long failed rounds are repeated before the answer is aborted.
+	roundRetryTimeout = 3 * time.Second
+	// laggingShardTimeout is how long a shard may be behind the cursor before its entries count as lost.
+	laggingShardTimeout = 3 * time.Second
+)
+
+// ErrCursorGone means that the cluster no longer has the history that a cursor of the change feed refers to.
+var ErrCursorGone = plan.ErrCursorGone
+
+var errShardBehind = errors.New("a shard is behind the cursor")
+
+// Subscription is a request for the change feed.
+type Subscription struct {
+	Selectors [][]*labels.Matcher
+	// Cursor is CursorNow, CursorSnapshot, or one of an earlier answer from the cluster with ClusterID.
+	Cursor, ClusterID string
+	// Follows continues the answer after the writes that were acknowledged before it began.
+	Follows bool
+	// Bucketing, unless zero, replaces readings and deletions with the buckets that they change.
+	Bucketing aggregate.Bucketing
+}
+
+// A FeedSink receives a page of package changepage, which is valid only during the call. Calls never overlap.
+// isCursor marks a page that ends with a cursor, and must reach the subscriber without delay.
+type FeedSink func(page []byte, isCursor bool) error
+
+// feed serves one Subscription as a sequence of rounds. Each is a linearizable query for what follows the cursor.
+type feed struct {
+	service *Service
+	Subscription
+	sink    FeedSink
+	buckets *bucketReporter // Nil without a Bucketing.
+	output  changepage.Encoder
+
+	cursor feedCursor
+	// ends has, for each shard, the last index of its first snapshot in this answer.
+	ends map[topology.ShardID]topology.LogIndex
+	// seenDirectoryEpoch is the greatest one of the finished rounds.
+	seenDirectoryEpoch sharding.DirectoryEpoch
+
+	cursorTime, eventTime time.Time
+	hasUncoveredEvents    bool // An event has followed the last cursor.
+}
+
+// roundResult sums up the reports of a round.
+type roundResult struct {
+	hasReachedEnds, hasBacklog bool
+	floors                     segment.Floors
+	directoryEpoch             sharding.DirectoryEpoch
+	shardCount                 int
+}
+
+// Changes sends the events that follow the subscription's cursor to sink. If it returns nil, the last one is a cursor.
+func (s *Service) Changes(ctx context.Context, subscription Subscription, sink FeedSink) (err error) {
+	if format := s.config.Format; !format.Allows(topology.Format6) {
+		return fmt.Errorf("%w: the change feed needs cluster format %d, but the cluster is at format %d; finish the upgrade of all nodes",
+			ErrInvalid, topology.Format6, format.Version())
+	}
+	f := &feed{service: s, Subscription: subscription, sink: sink, ends: map[topology.ShardID]topology.LogIndex{}}
+	if subscription.Bucketing != (aggregate.Bucketing{}) {
+		f.buckets = &bucketReporter{sendPage: f.sendEvents, lastStarts: map[string]int64{}}
+		if f.buckets.locateBucket, err = subscription.Bucketing.NewLocator(); err != nil {
+			return err
+		}
+	}
+	if f.cursor, err = parseFeedCursor(subscription.Cursor, subscription.ClusterID); err != nil {
+		return err
+	}
+	if knownCount := len(s.config.Router.PlanAllShards().Shards); len(f.cursor.positions) > knownCount {
+		return fmt.Errorf("%w: the cursor has %d shards, but this node knows only %d so far", ErrUnavailable, len(f.cursor.positions), knownCount)
+	}
+	s.metrics.subscribers.Inc()
+	defer s.metrics.subscribers.Dec()
+	// The probe finds an invalid cursor or an unavailable shard while the answer can still have an error status.
+	if _, err = f.repeatRound(ctx, true); err != nil {
+		return err
+	}
+	f.eventTime = time.Now()
+	if err = f.sendCursor(); err != nil {
+		return err
+	}
+	err = f.sendRounds(ctx)
+	if err == nil || f.hasUncoveredEvents && ctx.Err() == nil {
+		return errors.Join(err, f.sendCursor())
+	}
+	return err
+}
+
+func (f *feed) sendRounds(ctx context.Context) error {
+	for {
+		startTime := time.Now()
+		result, err := f.repeatRound(ctx, false)
+		if err != nil || result.hasReachedEnds && !f.Follows {
+			return err
+		}
+		if f.hasUncoveredEvents || time.Since(f.cursorTime) >= cursorInterval {
+			if err := f.sendCursor(); err != nil {
+				return err
+			}
+		}
+		if result.hasBacklog {
+			continue
+		}
+		interval := activeRoundInterval
+		if time.Since(f.eventTime) > idleDelay {
+			interval = idleRoundInterval
+		}
+		if err := waitUntil(ctx, startTime.Add(interval)); err != nil {
+			return err
+		}
+	}
+}
+
+func waitUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-time.After(time.Until(deadline)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// repeatRound runs one round to its end. Each attempt starts from the positions that the earlier ones have reached.
+func (f *feed) repeatRound(ctx context.Context, isProbe bool) (roundResult, error) {
+	startTime := time.Now()
+	for attempt := 0; ; attempt++ {
+		result, err := f.runRound(ctx, &plan.FeedRound{
+			Positions: slices.Clone(f.cursor.positions), DirectoryEpoch: f.cursor.directoryEpoch,
+			IsProbe: isProbe, ReadsAllShards: isProbe && f.isNew(), PrefersLeaders: attempt > 0,
+		})
+		isTemporary := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)
+		switch isBehind := errors.Is(err, errShardBehind); {
+		case isBehind && time.Since(startTime) > laggingShardTimeout:
+			return result, fmt.Errorf("%w: %w, so it has lost entries; %s", ErrCursorGone, err, restartRemedy)
+		case !isBehind && (!isTemporary || isProbe || time.Since(startTime) > roundRetryTimeout):
+			return result, err
+		}
+		if err := waitUntil(ctx, time.Now().Add(idleRoundInterval)); err != nil {
+			return result, err
+		}
+	}
+}
+
+func (f *feed) isNew() bool { return f.Cursor == CursorNow || f.Cursor == CursorSnapshot }
+
+func (f *feed) runRound(ctx context.Context, round *plan.FeedRound) (roundResult, error) {
+	result := roundResult{hasReachedEnds: true, floors: segment.Floors{Readings: math.MaxInt64, Rollups: math.MaxInt64}, directoryEpoch: f.seenDirectoryEpoch}
+	p := &plan.Plan{Request: Request{Selectors: f.Selectors, Range: row.AllTime}, Operation: plan.OperationChanges, Feed: round, AvoidsRelays: true}
+	err := f.service.run(ctx, p, &pages.Decoder{VisitPage: func(page []byte) error { return f.handlePage(page, round, &result) }}, nil)
+	if err != nil {
+		return result, err
+	}
+	// This round began after seenDirectoryEpoch, and has sent the deletions of all shards.
+	if !round.IsProbe {
+		f.cursor.directoryEpoch = max(f.cursor.directoryEpoch, f.seenDirectoryEpoch)
+	}
+	f.seenDirectoryEpoch = result.directoryEpoch
+	if round.IsProbe || result.shardCount == 0 {
+		return result, nil
+	}
+	previous := f.cursor.floors
+	if result.floors.Raise(previous) != previous {
+		f.output.AppendFloors(result.floors.Readings, result.floors.Rollups)
+		if err := f.sendEvents(f.output.TakePage()); err != nil {
+			return result, err
+		}
+	}
+	f.cursor.floors = result.floors
+	return result, nil
+}
+
+// handlePage passes on the events of page before it advances the cursor past them.
+func (f *feed) handlePage(page []byte, round *plan.FeedRound, result *roundResult) error {
+	var reports [][]byte
+	hasEvents := false
+	err := changepage.VisitRecords(page, func(recordType changepage.RecordType, payload []byte) error {
+		if recordType == changepage.RecordPosition {
+			reports = append(reports, payload)
+		} else {
+			hasEvents = true
+		}
+		return nil
+	})
+	switch {
+	case err != nil || !hasEvents:
+	case f.buckets != nil:
+		err = f.buckets.convertPage(page)
+	default:
+		err = f.sendEvents(page)
+	}
+	for index := 0; index < len(reports) && err == nil; index++ {
+		err = f.handleReport(reports[index], round, result)
+	}
+	if err == nil && hasEvents && time.Since(f.cursorTime) >= cursorInterval {
+		return f.sendCursor()
+	}
+	return err
+}
+
+func (f *feed) handleReport(encoded []byte, round *plan.FeedRound, result *roundResult) error {
+	report, err := plan.DecodeFeedReport(encoded)
+	if err != nil {
+		return err
+	}
+	shard, position := report.Shard, report.Position
+	switch previous := round.FindPosition(shard); {
+	case previous.DeletionIndex > 0 && position.Epoch != previous.Epoch:
+		return fmt.Errorf("%w: a forced recovery has moved shard %d from epoch %d to %d; %s", ErrCursorGone, shard, previous.Epoch, position.Epoch, restartRemedy)
+	case position.DeletionIndex < previous.DeletionIndex:
+		return fmt.Errorf("%w: shard %d is at log index %d, expected at least %d", errShardBehind, shard, position.DeletionIndex, previous.DeletionIndex)
+	}
+	if _, isKnown := f.ends[shard]; !isKnown {
+		f.ends[shard] = position.DeletionIndex
+	}
+	result.shardCount++
+	result.hasReachedEnds = result.hasReachedEnds && position.Index >= f.ends[shard]
+	result.hasBacklog = result.hasBacklog || position.Index < position.DeletionIndex
+	result.floors = segment.Floors{Readings: min(result.floors.Readings, report.Floors.Readings), Rollups: min(result.floors.Rollups, report.Floors.Rollups)}
+	result.directoryEpoch = max(result.directoryEpoch, report.DirectoryEpoch)
+	if round.IsProbe && f.Cursor == CursorSnapshot {
+		position.AdvanceTo(0)
+	}
+	if !round.IsProbe || f.isNew() {
+		f.cursor.positions = plan.SetPosition(f.cursor.positions, shard, position)
+	}
+	return nil
+}
+
+func (f *feed) sendEvents(page []byte) error {
+	f.hasUncoveredEvents, f.eventTime = true, time.Now()
+	return f.sink(page, false)
+}
+
+func (f *feed) sendCursor() error {
+	f.hasUncoveredEvents, f.cursorTime = false, time.Now()
+	f.output.AppendCursor(f.cursor.encode())
+	return f.sink(f.output.TakePage(), true)
+}

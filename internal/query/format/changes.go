@@ -1,0 +1,112 @@
+package format
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+
+	"github.com/juniper-grid/sensorlog/internal/api/changepage"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// ChangesContentType is that of the output of a ChangePrinter.
+const ChangesContentType = "application/x-ndjson"
+
+// changePieceBytes is the size from which a ChangePrinter passes on its text. A page can grow fiftyfold.
+const changePieceBytes = 128 << 10
+
+// ChangePrinter prints the pages of the change feed as one JSON object per line.
+type ChangePrinter struct {
+	table   Table
+	write   func(lines []byte) error
+	decoder changepage.Decoder
+	text    []byte
+	labels  labelText
+	// key and keyText are the last source and its labels.
+	key, keyText []byte
+}
+
+// NewChangePrinter returns a printer of timestamps in units of precision nanoseconds. write receives whole lines.
+func NewChangePrinter(precision int64, write func(lines []byte) error) *ChangePrinter {
+	return &ChangePrinter{table: Table{Precision: precision}, write: write}
+}
+
+// PrintPage writes all events of page.
+func (p *ChangePrinter) PrintPage(page []byte) error {
+	if err := p.decoder.VisitEvents(page, p.printEvent); err != nil {
+		return err
+	}
+	return p.flushText()
+}
+
+func (p *ChangePrinter) flushText() error {
+	text := p.text
+	if p.text = text[:0]; len(text) == 0 {
+		return nil
+	}
+	return p.write(text)
+}
+
+func (p *ChangePrinter) printEvent(event *changepage.Event) error {
+	text := p.text
+	switch event.Type {
+	case changepage.EventReadings:
+		text = append(p.appendTimestamps(p.appendSeries(text, "readings", event), event.Timestamps), `,"values":[`...)
+		for index := range event.Values {
+			text = append(appendJSONValue(text, &event.Values[index]), ',')
+		}
+		text = append(bytes.TrimSuffix(text, []byte{','}), ']')
+	case changepage.EventChanged:
+		text = p.appendTimestamps(p.appendSeries(text, "changed", event), event.Timestamps)
+	case changepage.EventDeletion:
+		text = p.appendBound(append(p.appendSeries(text, "deletion", event), `,"start":`...), event.Times.Min)
+		text = p.appendBound(append(text, `,"end":`...), min(event.Times.Max, math.MaxInt64-1)+1)
+	case changepage.EventFloors:
+		text = p.appendBound(append(text, `{"type":"floor","readings":`...), event.ReadingsFloor)
+		text = p.appendBound(append(text, `,"rollups":`...), event.RollupsFloor)
+	case changepage.EventCursor:
+		text = AppendJSONString(append(text, `{"type":"cursor","cursor":`...), event.Text)
+	case changepage.EventError:
+		text = AppendJSONString(append(text, `{"type":"error","message":`...), event.Text)
+	}
+	text = append(text, "}\n"...)
+	if p.text = text; len(text) >= changePieceBytes {
+		return p.flushText()
+	}
+	return nil
+}
+
+func (p *ChangePrinter) appendSeries(dst []byte, eventType string, event *changepage.Event) []byte {
+	if !bytes.Equal(p.key, event.Key) {
+		p.key, p.keyText = append(p.key[:0], event.Key...), p.labels.printKey(event.Key)
+	}
+	dst = append(append(append(dst, `{"type":"`...), eventType...), `","labels":{"`+row.FieldLabel+`":`...)
+	return append(append(AppendJSONString(dst, event.Name), p.keyText...), '}')
+}
+
+func (p *ChangePrinter) appendTimestamps(dst []byte, timestamps []int64) []byte {
+	dst = append(dst, `,"timestamps":[`...)
+	for index, timestamp := range timestamps {
+		if index > 0 {
+			dst = append(dst, ',')
+		}
+		dst = appendTimestamp(dst, p.table.scaleTimestamp(timestamp))
+	}
+	return append(dst, ']')
+}
+
+// appendBound rounds up, so that a timestamp that is a multiple of the precision stays on its side of the bound.
+func (p *ChangePrinter) appendBound(dst []byte, timestamp int64) []byte {
+	scaled := timestamp / p.table.Precision
+	if timestamp%p.table.Precision > 0 {
+		scaled++
+	}
+	return strconv.AppendInt(dst, scaled, 10)
+}
+
+func appendJSONValue(dst []byte, value *row.Value) []byte {
+	if value.Kind == row.KindString {
+		return AppendJSONString(dst, value.Text)
+	}
+	return appendJSONCell(dst, value.Kind, value.Bits, nil, 0)
+}

@@ -1,0 +1,158 @@
+package system
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	sensorlog "github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/internal/api/changepage"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/subscriber"
+)
+
+// nameBatch names the batch of package history that wrote a cell or a ledger. The ledger keeps each committed one.
+func nameBatch(labels sensorlog.Labels, value any) string {
+	if number, isNumber := value.(int64); isNumber && number > 0 && labels["__name__"] == "batch" {
+		return fmt.Sprintf("batch %d of run %s in %s", number, labels["run"], labels["turbine"])
+	}
+	return ""
+}
+
+func startSubscriber(t *testing.T, options subscriber.Options) *subscriber.Subscriber {
+	options.NameProof = nameBatch
+	started, err := subscriber.Start(options)
+	requireNoError(t, err)
+	t.Cleanup(started.Close)
+	return started
+}
+
+// startSubscribers starts one subscriber that stays, and one that leaves for long enough to need segments.
+// They copy everything but the background load, and one series of that. The result verifies them, once the writes have ended.
+func startSubscribers(t *testing.T, cluster *harness.Cluster, seed uint64) (verify func(requiredEvents ...string)) {
+	var subscribers []*subscriber.Subscriber
+	for _, maxAbsence := range []time.Duration{0, 8 * time.Second} {
+		subscribers = append(subscribers, startSubscriber(t, subscriber.Options{
+			URLs: cluster.URLs(), Credentials: cluster.Credentials, Seed: seed, MaxAbsence: maxAbsence,
+			Selectors: []string{`{__name__!="",_measurement!="load"}`, `s0{_measurement="load",turbine="t0"}`},
+		}))
+	}
+	return func(requiredEvents ...string) {
+		t.Helper()
+		for index, current := range subscribers {
+			// A floor may still be on its way to some shards. No other difference ever disappears.
+			cluster.WaitUntil(fmt.Sprintf("the copy of subscriber %d equals the stored readings", index), func() error { return current.Verify(t.Context()) })
+			t.Logf("events of subscriber %d: %v", index, current.CountEvents())
+		}
+		for _, kind := range requiredEvents {
+			if subscribers[0].CountEvents()[kind] == 0 {
+				t.Errorf("the subscriber has received no event of kind %s", kind)
+			}
+		}
+	}
+}
+
+// feedBug passes the event on to output, or misbehaves.
+type feedBug func(event *changepage.Event, output *changepage.Encoder)
+
+func copyEvent(event *changepage.Event, output *changepage.Encoder) {
+	output.SetSource(event.Key)
+	switch event.Type {
+	case changepage.EventReadings:
+		output.AppendReadings(string(event.Name), event.Timestamps, func(index int) row.Value { return event.Values[index] })
+	case changepage.EventDeletion:
+		output.AppendDeletion(string(event.Name), event.Times, event.StoredTimes)
+	case changepage.EventFloors:
+		output.AppendFloors(event.ReadingsFloor, event.RollupsFloor)
+	case changepage.EventCursor:
+		output.AppendCursor(string(event.Text))
+	}
+}
+
+// newFaultyFeed returns a proxy of target whose answers without follow pass through bug.
+func newFaultyFeed(t *testing.T, target string, bug feedBug) string {
+	parsed, err := url.Parse(target)
+	requireNoError(t, err)
+	node := httputil.NewSingleHostReverseProxy(parsed)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		form, _ := io.ReadAll(request.Body) // The node refuses a truncated one.
+		request.Body = io.NopCloser(bytes.NewReader(form))
+		if request.URL.Path != "/api/v1/changes" {
+			node.ServeHTTP(writer, request)
+			return
+		} else if bytes.Contains(form, []byte("follow=true")) {
+			http.Error(writer, "only Verify reads the feed", http.StatusServiceUnavailable)
+			return
+		}
+		answer := httptest.NewRecorder()
+		node.ServeHTTP(answer, request)
+		var output changepage.Encoder
+		for page, err := changepage.ReadFramedPage(answer.Body, nil); err == nil; page, err = changepage.ReadFramedPage(answer.Body, nil) {
+			_ = new(changepage.Decoder).VisitEvents(page, func(event *changepage.Event) error { bug(event, &output); return nil })
+			_, _ = writer.Write(changepage.AppendFramedPage(nil, output.TakePage()))
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+func TestSubscriberFindsPlantedBugs(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 4})
+	node := cluster.Nodes[0]
+	dropEvents := func(dropped changepage.EventType) feedBug {
+		return func(event *changepage.Event, output *changepage.Encoder) {
+			if event.Type != dropped {
+				copyEvent(event, output)
+			}
+		}
+	}
+	tests := []struct {
+		name     string
+		bug      feedBug
+		expected error
+	}{
+		{"no bug", copyEvent, nil},
+		{"readings are lost", dropEvents(changepage.EventReadings), subscriber.ErrCopyDiffers},
+		{"deletions are lost", dropEvents(changepage.EventDeletion), subscriber.ErrCopyDiffers},
+		{"floors are lost", dropEvents(changepage.EventFloors), subscriber.ErrCopyDiffers},
+		{"an uncommitted value precedes the committed one", func(event *changepage.Event, output *changepage.Encoder) {
+			if event.Type == changepage.EventReadings {
+				output.SetSource(event.Key)
+				output.AppendReadings(string(event.Name), event.Timestamps, func(int) row.Value { return row.IntValue(99) })
+			}
+			copyEvent(event, output)
+		}, subscriber.ErrUncommitted},
+	}
+	writeUntilAcknowledged(cluster, node, "first", fmt.Sprintf("ledger,turbine=t1 batch=1i,deletable=1i 1000\nledger,turbine=t1 expiring=1i %d\n", getExpiringTime(1900)))
+	var subscribers []*subscriber.Subscriber
+	for _, test := range tests {
+		started := startSubscriber(t, subscriber.Options{URLs: []string{newFaultyFeed(t, node.URL, test.bug)}, Selectors: []string{`{turbine="t1"}`}})
+		_ = started.Verify(t.Context()) // It copies the first batch.
+		subscribers = append(subscribers, started)
+	}
+	if result := client.Delete(node.URL, apiclient.Query{Selector: "deletable"}); result.Status != http.StatusOK {
+		t.Fatalf("the deletion answered %+v", result)
+	}
+	runUntilSuccess(cluster, node, formatRetentionCommand(1950)...)
+	cluster.WaitUntil("the subscriber without a bug has the stored readings", func() error {
+		if readings, err := client.ReadReadings(node.URL, apiclient.Query{Selector: "expiring"}); err != nil || len(readings) > 0 {
+			return fmt.Errorf("the expired readings are %v with error %w, expected none", readings, err)
+		}
+		return subscribers[0].Verify(t.Context())
+	})
+	for index, test := range tests {
+		if err := subscribers[index].Verify(t.Context()); !errors.Is(err, test.expected) {
+			t.Errorf("%s: Verify returned %v, expected %v", test.name, err, test.expected)
+		}
+	}
+}
