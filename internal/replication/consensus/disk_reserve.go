@@ -62,6 +62,9 @@ func (r *Replica) recordDiskLevel(p *progress, level DiskLevel) {
 		disk.commit, disk.waitTick = r.commit, r.now
 	}
 	disk.level = level
+	if level != DiskAmple {
+		p.currentSince = r.now
+	}
 	timeoutTicks := r.config.ElectionTicks / 2
 	if level == DiskExhausted && slices.ContainsFunc(r.leadership.followers, func(other *progress) bool { return other.match > p.match }) {
 		timeoutTicks *= 2

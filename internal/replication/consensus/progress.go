@@ -54,7 +54,7 @@ type FollowerStatus struct {
 	MatchIndex topology.LogIndex
 	// State is "current", "lagging", "catching-up" (by segments), "recovering" or "unreachable".
 	State string
-	// CurrentTicks is how long the follower has been current without interruption.
+	// CurrentTicks is how long the follower has been current, and has had room for batches, without interruption.
 	CurrentTicks uint64
 	// These are the fields of the follower's Config.
 	DeclinesTransfers, IsOnlySlow bool
@@ -193,6 +193,8 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 	p.lastContact = r.now
 	if m.Kind == MessageHeartbeatResponse {
 		p.readRound = max(p.readRound, m.Nonce)
+		// A lagging follower's rejection changes the epoch just before its first response to a new leader, who must not stream to a full disk.
+		r.recordDiskLevel(p, DiskLevel(min(m.Position.Term, topology.Term(DiskExhausted))))
 	}
 	if m.Epoch != p.epoch {
 		return
@@ -203,7 +205,6 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 		p.isRecovering = m.Flag
 		p.declinesTransfer = m.Position.Index != 0
 		p.isOnlySlow = m.Position.Index == declinesAsSlow
-		r.recordDiskLevel(p, DiskLevel(min(m.Position.Term, topology.Term(DiskExhausted))))
 		if isPeriodic {
 			r.chooseCatchUp(p)
 			r.resendLostAppends(p)

@@ -63,7 +63,7 @@ func (h *Host) RecordSpareBytes(spare diskspace.SpareBytes) {
 	h.maintenance.isDiskExhausted = spare[diskspace.Backlog] < 0
 	wasExhausted := h.config.DiskLevel == consensus.DiskExhausted
 	h.maintenance.sealOnExhaustedDisk()
-	h.persistence.trimLog(h.maintenance.isDiskExhausted)
+	h.persistence.trimLog(spare[diskspace.Batch] < 0)
 	switch {
 	case spare[diskspace.Batch] >= 0:
 		h.config.DiskLevel = consensus.DiskAmple
@@ -74,10 +74,17 @@ func (h *Host) RecordSpareBytes(spare diskspace.SpareBytes) {
 		h.config.DiskLevel = consensus.DiskLow
 	}
 	for _, g := range h.sortedGroups {
-		if g.isLeader() {
+		if h.needsSuccessor(g) {
 			h.leadership.handOver(g)
 		}
 	}
+}
+
+// needsSuccessor reports whether a node without room for batches gives up g. That cancels an upload, which is about to free space,
+// so the handover waits for it while the node would take batches as a follower too. The metadata group has no batches.
+func (h *Host) needsSuccessor(g *group) bool {
+	isUploading := g.tiering.cancel != nil && g.tiering.term != 0
+	return g.isLeader() && g.shard != topology.MetadataShard && (!isUploading || h.config.DiskLevel == consensus.DiskExhausted)
 }
 
 // sealOnExhaustedDisk flushes the followers' memtables, whose segments take less than the space that is reserved for them.
@@ -94,11 +101,12 @@ func (m *maintenance) sealOnExhaustedDisk() {
 	}
 }
 
-// trimLog deletes the released files of the write-ahead log while the disk is exhausted. Only an append does that, and a
-// paused follower has none, so it writes one group's state again after each release.
-func (p *persistence) trimLog(isExhausted bool) {
-	p.log.SetSpaceScarce(isExhausted)
-	if !isExhausted {
+// trimLog deletes the released files of the write-ahead log while the disk has no room for batches. Only an append does that,
+// and there may be none, so it writes one group's state again after each release.
+func (p *persistence) trimLog(isScarce bool) {
+	p.log.SetSpaceScarce(isScarce)
+	p.isSpaceScarce = isScarce
+	if !isScarce {
 		p.trimmedFile = 0
 	} else if p.trimmedFile < p.releasedFile && len(p.sortedGroups) > 0 {
 		p.trimmedFile = p.releasedFile

@@ -129,7 +129,8 @@ func newHost(options HostOptions, env Environment) *Host {
 	h.maintenance = &maintenance{groupSet: set}
 	h.persistence = &persistence{groupSet: set, maintenance: h.maintenance}
 	h.receiver = &segmentReceiver{groupSet: set, maintenance: h.maintenance}
-	h.tiering = &tieringScheduler{groupSet: set}
+	h.tiering = &tieringScheduler{groupSet: set, maintenance: h.maintenance}
+	h.maintenance.startTieringJobs = h.tiering.startJobs
 	h.sender = &segmentSender{groupSet: set}
 	h.seriesMemory = &seriesMemory{groupSet: set}
 	h.deletions = &deletionResolver{groupSet: set}

@@ -22,6 +22,8 @@ const (
 	dueSealTicks = 3 * ticksPerSecond
 	// idleMergeTicks outlasts the usual absence of a follower, which needs only unmerged segments.
 	idleMergeTicks = 120 * ticksPerSecond
+	// spaceLogTicks is the least time between two logged merges that have lacked space.
+	spaceLogTicks = 600 * ticksPerSecond
 	// scrubBytesPerSecond paces the background verification of segment files.
 	scrubBytesPerSecond = 4 << 20
 )
@@ -38,8 +40,11 @@ type maintenance struct {
 	// isDiskExhausted means that the last measurement left no space for a catch-up.
 	isDiskExhausted  bool
 	nextDiskSealTick uint64
+	nextSpaceLogTick uint64
 	// The cursors make flushes, merges and scrubs visit the groups in turn.
 	flushCursor, mergeCursor, scrubCursor int
+	// startTieringJobs fetches the next stub after an install.
+	startTieringJobs func()
 }
 
 // scatterShard maps consecutive shards to evenly scattered values in [0, 1).
@@ -165,12 +170,17 @@ func (m *maintenance) startMerges() {
 		}
 		m.mergeCount++
 		g.isMerging = true
+		isInstall := g.store.CanInstallStub()
 		var err error
 		m.runGroupJob(g, func() { err = merge(g.store, m.ctx) }, func() {
 			m.mergeCount--
 			g.isMerging = false
 			g.mergeFailure.record(err, m.now)
 			m.recordJobResultWithRetryTick(g, "merge", &m.counters.Merges, &g.mergeRetryTick, err)
+			if isInstall && err == nil { // Each stub takes several jobs, and a replica must install them as fast as its leader lists them.
+				m.startMerges()
+				m.startTieringJobs()
+			}
 		})
 	}
 }
@@ -184,8 +194,11 @@ func (m *maintenance) recordJobResultWithRetryTick(g *group, job string, success
 		*successCount++
 	} else if m.ctx.Err() == nil {
 		*retryTick = m.now + ticksPerSecond
-		if job == "merge" && errors.Is(err, syscall.ENOSPC) && g.mergeFailure.firstTick != m.now {
-			return // That lasts for as long as the disk is nearly full, and the status reports it.
+		if job == "merge" && errors.Is(err, syscall.ENOSPC) { // That recurs for as long as the disk is nearly full, and the status reports it.
+			if m.now < m.nextSpaceLogTick {
+				return
+			}
+			m.nextSpaceLogTick = m.now + spaceLogTicks
 		}
 		m.options.Logger.Error("background job failed and is retried", "job", job, "shard", g.shard, "error", err)
 	}

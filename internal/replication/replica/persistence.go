@@ -100,8 +100,9 @@ type persistence struct {
 	retryTick uint64
 	// file holds the last frame; the files before releasedFile are recycled.
 	file, releasedFile uint64
-	// trimmedFile is the releasedFile that trimLog has last seen on an exhausted disk.
-	trimmedFile uint64
+	// trimmedFile is the releasedFile that trimLog has last seen while isSpaceScarce.
+	trimmedFile   uint64
+	isSpaceScarce bool
 	// startCount and syncCount number the frames that were started and completed.
 	startCount, syncCount uint64
 	// dropsFile holds the latest copy of the drop records, which hasDrops says are in the frame in flight.
@@ -270,11 +271,17 @@ func (p *persistence) releaseWALFiles() {
 	for _, g := range p.sortedGroups {
 		file := g.walUse.findOldestFile(g.durableIndex)
 		oldest = min(oldest, file)
-		if file == 0 || file+maxFileCount >= p.file || g.sealedIndex > g.durableIndex || g.transfer.isInstalling {
+		if file == 0 || file >= p.file || g.sealedIndex > g.durableIndex || g.transfer.isInstalling {
 			continue
 		}
 		// Copying a short tail costs less than a small segment, and uncommitted entries cannot be sealed.
-		if g.core.BytesAfter(g.durableIndex)-g.core.BytesAfter(g.core.Applied()) > p.maintenance.sealBytes/16 {
+		shortTailBytes := p.maintenance.sealBytes / 16
+		// On a nearly full disk, a quiet group such as the metadata group must not keep whole files until the limit.
+		isDueEarly := p.isSpaceScarce && g.core.BytesAfter(g.durableIndex) <= min(shortTailBytes, p.options.WAL.FileBytes/int64(4*len(p.sortedGroups)))
+		if file+maxFileCount >= p.file && !isDueEarly {
+			continue
+		}
+		if g.core.BytesAfter(g.durableIndex)-g.core.BytesAfter(g.core.Applied()) > shortTailBytes {
 			g.sealMemtable()
 		} else if !p.isInFlight || !slices.ContainsFunc(p.writes, func(w groupWrite) bool { return w.group == g && w.isComplete }) {
 			g.core.RewriteAfter(g.durableIndex)

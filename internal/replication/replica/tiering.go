@@ -36,6 +36,7 @@ type groupTiering struct {
 // their own, so no flush or merge waits for the object store.
 type tieringScheduler struct {
 	*groupSet
+	maintenance      *maintenance
 	jobCount, cursor int
 	nextLogTick      uint64
 }
@@ -94,6 +95,10 @@ func (t *tieringScheduler) startJob(g *group) {
 		}
 		if hasWorked && err == nil {
 			state.pollTick = t.now
+			if g.store.CanInstallStub() { // That frees space, so it waits for no retry of a merge that has lacked space.
+				g.mergeRetryTick = 0
+				t.maintenance.startMerges()
+			}
 			t.startJobs()
 		}
 	})

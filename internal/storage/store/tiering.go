@@ -126,6 +126,13 @@ func (s *Store) initializeTiering() {
 	s.tiering.Policy = m.policy
 }
 
+// CanInstallStub reports whether Merge would work on the install of a fetched stub.
+func (s *Store) CanInstallStub() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.maintenance.planStubInstall(s.versions.Current()) != nil
+}
+
 // planStubInstall returns the next step toward the install of the fetched stub, or nil. The stub replaces readings that the rollups
 // were computed from, so it waits until the derived ones reflect its range and final ones replace what it has expired.
 func (m *maintenance) planStubInstall(current *manifest.Version) func(context.Context, *Snapshot) error {

@@ -165,8 +165,8 @@ func (r *Reservation) require(sizeBytes int64, isGrowth bool) error {
 	addedBytes := max(sizeBytes-r.remainingBytes, 0)
 	r.neededBytes += addedBytes
 	if addedBytes > a.spare[r.priority] {
-		return fmt.Errorf("%w: a job needs %d more bytes, and has %d beyond the %d that are reserved for more urgent writes",
-			syscall.ENOSPC, addedBytes, max(a.spare[r.priority], 0), a.demand.Headroom(r.priority))
+		return fmt.Errorf("%w: a job lacks %d bytes, because it must leave %d free for more urgent writes",
+			syscall.ENOSPC, addedBytes-a.spare[r.priority], a.demand.Headroom(r.priority))
 	}
 	if isGrowth && addedBytes > a.spare[Batch] {
 		if other := a.growing[r.priority]; other != nil && other != r {
