@@ -140,6 +140,37 @@ func TestLeaderWithALowDiskHandsOver(t *testing.T) {
 	m.awaitCommit(m.startWrite(remoteShard), ElectionTicks)
 }
 
+func TestLeadershipDoesNotFollowADiskThatAlternatesAroundItsReserve(t *testing.T) {
+	m := newHostMesh(t)
+	for range 4 * settleTicks / (4 * HeartbeatTicks) {
+		m.recordSpareBytes(lowDisk, leaderNode)
+		m.recordSpareBytes(ampleDisk, leaderNode)
+	}
+	g := m.nodes[leaderNode].groups.find(remoteShard)
+	if g.isLeader() || g.core.Term() > 2 {
+		t.Fatalf("the node has role %v in term %d, expected one handover", g.core.Role(), g.core.Term())
+	}
+	m.runTicks(int(2 * settleTicks))
+	if !g.isLeader() {
+		t.Fatalf("the node has role %v after its disk has had room for %d ticks, expected it to lead again", g.core.Role(), 2*settleTicks)
+	}
+}
+
+func TestNewLeaderSendsNoBatchToALaggingExhaustedFollower(t *testing.T) {
+	m := newHostMesh(t)
+	m.recordSpareBytes(exhaustedDisk, leaderNode+1)
+	m.awaitCommit(m.startWrite(remoteShard), HeartbeatTicks)
+	full := m.nodes[leaderNode+1].groups.find(remoteShard).core
+	expected := full.LastIndex()
+	if err := m.nodes[leaderNode].TransferLeadership(remoteShard, leaderNode-1); err != nil {
+		t.Fatal(err)
+	}
+	m.runTicks(ElectionTicks)
+	if full.Leader().Node() != leaderNode-1 || full.LastIndex() != expected {
+		t.Fatalf("the follower has leader %d and last index %d, expected %d and %d", full.Leader().Node(), full.LastIndex(), leaderNode-1, expected)
+	}
+}
+
 func TestFailedMergeDelaysNoFlush(t *testing.T) {
 	m := newHostMesh(t)
 	h := m.nodes[leaderNode]

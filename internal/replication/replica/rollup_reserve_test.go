@@ -12,7 +12,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // writeRandomRows commits rowCount rows of 20 fields for each turbine, at multiples of interval.
@@ -129,29 +128,46 @@ func TestDeletionFreesADiskOnWhichAFlushDoesNotFit(t *testing.T) {
 	}
 }
 
-// The follower's disk has room for the segments that it lacks, but only within its reserve.
-func TestKnownIssuePausedFollowerBesideADeadOneBlocksADeletion(t *testing.T) {
+// The follower's disk has room for segments only within its reserve. It uses that only once commits need it, and only for a whole catch-up.
+func TestPausedFollowerBesideADeadOneCatchesUpWithinItsReserve(t *testing.T) {
 	const pausedNode, freeBytes = leaderNode + 1, 4 << 20
-	disk := memfs.New()
-	allocator := diskspace.NewAllocator(disk, "/")
-	m := newHostMesh(t, func(options *HostOptions) {
-		if options.Node == pausedNode {
-			options.FS, options.Shared = disk, store.NewShared(store.SharedOptions{Disk: allocator})
-		}
-	})
-	m.servesCalls = true
-	allocator.SetDemand(diskspace.Demand{RewriteBytes: 2 * freeBytes})
-	disk.SetCapacity(disk.UsedBytes() + freeBytes)
-	m.recordSpareBytes(exhaustedDisk, pausedNode)
-	m.writeNoise(remoteShard, freeBytes/4)
-	m.runTicks(int(idleSealTicks + ticksPerSecond))
-	m.heldFrames[meshLink{leaderNode - 1, leaderNode}] = nil
-	m.runTicks(2 * ElectionTicks)
-	deletion := m.startCommand(originNode, encodeTestDeletion(t, row.AllTime))
-	m.runTicks(5 * ElectionTicks)
-	var err error
-	if deletion.Outcome != Committed {
-		err = fmt.Errorf("the deletion has outcome %d with reason %q, expected %d", deletion.Outcome, deletion.Reason, Committed)
+	for name, test := range map[string]struct {
+		segmentCount int
+		isCommitted  bool
+	}{"fits": {segmentCount: 1, isCommitted: true}, "too large": {segmentCount: 5}} {
+		t.Run(name, func(t *testing.T) {
+			disk := memfs.New()
+			allocator := diskspace.NewAllocator(disk, "/")
+			m := newHostMesh(t, func(options *HostOptions) {
+				if options.Node == pausedNode {
+					options.FS, options.Shared = disk, store.NewShared(store.SharedOptions{Disk: allocator})
+				}
+			})
+			m.servesCalls = true
+			allocator.SetDemand(diskspace.Demand{RewriteBytes: 2 * freeBytes})
+			disk.SetCapacity(disk.UsedBytes() + freeBytes)
+			m.recordSpareBytes(exhaustedDisk, pausedNode)
+			for range test.segmentCount {
+				m.writeNoise(remoteShard, freeBytes/4)
+				m.runTicks(int(idleSealTicks + ticksPerSecond))
+			}
+			requireNoDownload := func() {
+				t.Helper()
+				if receivedBytes := m.nodes[pausedNode].counters.ReceivedSegmentBytes; receivedBytes > freeBytes/100 {
+					t.Fatalf("the follower has received %d bytes of segments, expected it to keep its reserve", receivedBytes)
+				}
+			}
+			requireNoDownload()
+			m.heldFrames[meshLink{leaderNode - 1, leaderNode}] = nil
+			m.runTicks(2 * ElectionTicks)
+			deletion := m.startCommand(originNode, encodeTestDeletion(t, row.AllTime))
+			m.runTicks(5 * ElectionTicks)
+			if deletion.Outcome == Committed != test.isCommitted {
+				t.Fatalf("the deletion has outcome %d with reason %q, expected a commit: %t", deletion.Outcome, deletion.Reason, test.isCommitted)
+			}
+			if !test.isCommitted {
+				requireNoDownload()
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, err)
 }

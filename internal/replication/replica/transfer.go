@@ -248,6 +248,7 @@ func (r *segmentReceiver) fetchFile(d *download, describeCall []byte) {
 	describeSegment := func(index topology.LogIndex) (store.Descriptor, error) {
 		return describe(encodeCall(callDescribe, d.group.shard, uint64(index)))
 	}
+	isUrgent, compactedIndex := d.isUrgent, d.group.transfer.offer.CompactedIndex
 	r.runDownloadStep(d, func() (err error) {
 		d.descriptor, err = describe(describeCall)
 		switch {
@@ -256,6 +257,8 @@ func (r *segmentReceiver) fetchFile(d *download, describeCall []byte) {
 			d.file, err = d.waiting.file.BeginNeededRollups(d.descriptor)
 		case d.descriptor.IsRollup():
 			d.file, err = d.group.store.BeginDownload(d.descriptor)
+		case isUrgent:
+			d.file, err = d.group.store.BeginUrgentDownload(d.descriptor, describeSegment, compactedIndex)
 		default:
 			d.file, err = d.group.store.BeginDownloadOrMakeRoom(d.descriptor, describeSegment)
 		}

@@ -32,6 +32,7 @@ func (s *Store) BeginDownloadOrMakeRoom(descriptor Descriptor, describe Describe
 	}
 	durableIndex := s.Durable().Index
 	for range maxShrinkProbes {
+		s.shrinkIndex = s.skipStubs(s.shrinkIndex)
 		if s.shrinkIndex >= durableIndex {
 			s.shrinkIndex = 0
 			break
@@ -47,6 +48,42 @@ func (s *Store) BeginDownloadOrMakeRoom(descriptor Descriptor, describe Describe
 		}
 	}
 	return nil, err
+}
+
+// skipStubs returns the log index from index on that precedes a segment with local blocks, or the durable index.
+// A tiered shard has mostly stubs, whose probes would delay those of the segments that take the space.
+func (s *Store) skipStubs(index topology.LogIndex) topology.LogIndex {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.versions.Current()
+	for _, stored := range current.Segments[current.FindRankAfter(index):] {
+		if !stored.IsStub() {
+			return max(index, stored.First-1)
+		}
+	}
+	return current.Durable.Index
+}
+
+// BeginUrgentDownload is BeginDownloadOrMakeRoom for a replica without which its shard commits nothing, not even a deletion.
+// It may use the disk reserve, but only if all of the peer's segments through lastIndex fit into half of it:
+// a part of the catch-up would take the space for rewrites, and let nothing commit.
+func (s *Store) BeginUrgentDownload(descriptor Descriptor, describe DescribeSegment, lastIndex topology.LogIndex) (*Download, error) {
+	download, err := s.BeginDownloadOrMakeRoom(descriptor, describe)
+	if !errors.Is(err, syscall.ENOSPC) {
+		return download, err
+	}
+	spareBytes := s.directory.Disk.Measure()[diskspace.Reclaim]/2 - descriptor.Bytes()
+	for index := descriptor.Last.Index; index < lastIndex && spareBytes >= 0; {
+		next, describeErr := describe(index + 1)
+		if describeErr != nil || next.Last.Index <= index {
+			return nil, err
+		}
+		index, spareBytes = next.Last.Index, spareBytes-next.Bytes()
+	}
+	if spareBytes < 0 {
+		return nil, err
+	}
+	return s.beginDownload(descriptor, descriptor.Bytes())
 }
 
 // BeginNeededRollups is BeginDownload for the file that FindNeededRollups has asked for.
