@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -19,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
@@ -126,7 +128,7 @@ func restoreInto(t *testing.T, directory Directory, name string, target vfs.FS) 
 	t.Helper()
 	manifest, err := directory.ReadManifest(name)
 	requireNoError(t, err)
-	return directory.Restore(t.Context(), manifest, map[topology.ShardID]Target{0: {target, "/store", []topology.NodeID{4, 5}}})
+	return directory.Restore(t.Context(), manifest, map[topology.ShardID]Target{0: {FS: target, Directory: "/store", Founders: []topology.NodeID{4, 5}}})
 }
 
 // requireRestore restores into target, and requires the digest and the new cluster's position in every segment.
@@ -220,6 +222,25 @@ func TestRestoreContinuesAfterPowerLoss(t *testing.T) {
 		isComplete = restoreInto(t, directory, "", target) == nil
 		requireRestore(t, directory, "", target.Crash(rand.New(rand.NewPCG(0, uint64(operationCount)))), computeDigest(t, engine.store))
 	}
+}
+
+func TestRestoreLeavesTheDiskReserve(t *testing.T) {
+	const reserveBytes = 1 << 20
+	engine, directory := newTestEngine(t), newDirectory(memfs.New())
+	engine.writeSegments(900, 800, 700)
+	_, err := directory.Create(t.Context(), engine.buildOptions(nil))
+	requireNoError(t, err)
+	manifest, err := directory.ReadManifest("")
+	requireNoError(t, err)
+	target := memfs.New()
+	target.SetCapacity(reserveBytes + manifest.Shards[0].Segments[0].SizeBytes)
+	disk := diskspace.NewAllocator(target, "/")
+	disk.SetDemand(diskspace.Demand{ControlBytes: reserveBytes})
+	err = directory.Restore(t.Context(), manifest, map[topology.ShardID]Target{0: {FS: target, Directory: "/store", Founders: []topology.NodeID{4, 5}, Disk: disk}})
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Restore returned %v, expected ENOSPC", err)
+	}
+	requireRestore(t, directory, "", target, computeDigest(t, engine.store))
 }
 
 func TestOnlyNewAndDamagedSegmentsAreCopied(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
@@ -24,6 +25,7 @@ type Target struct {
 	FS        vfs.FS
 	Directory string
 	Founders  []topology.NodeID
+	Disk      *diskspace.Allocator // See store.SharedOptions.
 }
 
 // Restore fills the store of each target. Every founder gets the same files: the backup's segments with the
@@ -38,7 +40,7 @@ func (d Directory) Restore(ctx context.Context, manifest *Manifest, targets map[
 		for _, node := range target.Founders {
 			membership.Voters = append(membership.Voters, topology.NewReplicaID(node, 0))
 		}
-		restored, _, err := store.Open(target.FS, target.Directory, store.NewShared(store.SharedOptions{CacheBytes: chunkBytes}))
+		restored, _, err := store.Open(target.FS, target.Directory, store.NewShared(store.SharedOptions{CacheBytes: chunkBytes, Disk: target.Disk}))
 		if err != nil {
 			return err
 		}

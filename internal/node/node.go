@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -36,6 +37,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/objectstore"
+	"github.com/juniper-grid/sensorlog/internal/sys/spool"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -116,6 +118,9 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.closers = append(n.closers, lock)
+	if vfs.IsSameVolume(os.TempDir(), config.DataDirectory) {
+		spool.Disk.Store(n.disk)
+	}
 	n.transport, err = transport.Listen(transport.Config{Address: config.PeerAddress, TLS: config.PeerTLS, Logger: config.Logger})
 	if err != nil {
 		return nil, err
@@ -264,6 +269,7 @@ func (n *Node) Stop(ctx context.Context) error {
 
 // Close releases the peer address and the data directory.
 func (n *Node) Close() error {
+	spool.Disk.CompareAndSwap(n.disk, nil)
 	var err error
 	for _, closer := range slices.Backward(n.closers) {
 		err = errors.Join(err, closer.Close())

@@ -19,6 +19,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
@@ -171,6 +172,19 @@ func (n *Node) reportAdminToken() error {
 	return vfs.OS.Remove(path)
 }
 
+// computeDiskDemand returns the demand of a node that has restored targets, so that it can still start and delete.
+func (r *Restore) computeDiskDemand(targets map[topology.ShardID]backup.Target) diskspace.Demand {
+	var storedBytes, largestBytes int64
+	for shard, listing := range r.Manifest.Shards {
+		if _, isTarget := targets[topology.ShardID(shard)]; isTarget {
+			for _, listed := range listing.Segments {
+				storedBytes, largestBytes = storedBytes+listed.SizeBytes, max(largestBytes, listed.SizeBytes)
+			}
+		}
+	}
+	return replica.ComputeIdleDiskDemand(0, len(targets), storedBytes, largestBytes)
+}
+
 // completeRestore fills the node's founding replicas before they first run. They
 // have no write-ahead log, so they start as recovering, like those of an old disk.
 func (n *Node) completeRestore(ctx context.Context) error {
@@ -182,8 +196,9 @@ func (n *Node) completeRestore(ctx context.Context) error {
 	targets := map[topology.ShardID]backup.Target{}
 	for shard, founders := range n.Agent.Map().FoundingReplicas(n.Agent.NodeID()) {
 		directory := replica.LocateDirectory(filepath.Join(n.config.DataDirectory, replicaDirectoryName), shard, topology.NewReplicaID(n.Agent.NodeID(), 0))
-		targets[shard] = backup.Target{FS: vfs.OS, Directory: directory, Founders: founders}
+		targets[shard] = backup.Target{FS: vfs.OS, Directory: directory, Founders: founders, Disk: n.disk}
 	}
+	n.disk.SetDemand(restore.computeDiskDemand(targets))
 	if !n.Agent.Member.IsFoundingDisk() && checkNoReplicaData(n.config.DataDirectory) == nil {
 		// The cluster may have run since. With the backup's old state, an empty disk would pass for a current one.
 		clear(targets)

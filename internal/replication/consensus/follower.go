@@ -51,24 +51,14 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 	}
 	switch m.Kind {
 	case MessageAppend:
+		// A new leader would accept and stream batches until its first heartbeat. This response confirms no read.
+		if r.config.DiskLevel != DiskAmple && m.Position.Term < r.hard.Term {
+			r.sendHeartbeatResponse(m, 0)
+		}
 		r.handleAppend(m)
 	case MessageHeartbeat:
 		r.handleCommitNotice(m.Commit)
-		response := Message{
-			Kind: MessageHeartbeatResponse, To: m.From, Nonce: m.Nonce, Epoch: m.Epoch,
-			Flag: r.recovery != nil, Commit: Position{Index: r.applied},
-		}
-		if r.config.DeclinesTransfers {
-			response.Position.Index = declinesAnyTransfer
-			if r.config.IsOnlySlow {
-				response.Position.Index = declinesAsSlow
-			}
-		}
-		response.Position.Term = topology.Term(r.config.DiskLevel)
-		if r.config.DiskLevel != DiskAmple && response.Position.Index == 0 {
-			response.Position.Index = declinesAsSlow
-		}
-		r.send(response)
+		r.sendHeartbeatResponse(m, m.Nonce)
 	case MessageSegmentOffer:
 		r.acknowledgment.epoch = m.Epoch
 		if r.applied <= m.Position.Index { // Otherwise the offer predates an install.
@@ -79,6 +69,24 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 			r.campaign(true)
 		}
 	}
+}
+
+func (r *Replica) sendHeartbeatResponse(m *Message, readRound uint64) {
+	response := Message{
+		Kind: MessageHeartbeatResponse, To: m.From, Nonce: readRound, Epoch: m.Epoch,
+		Flag: r.recovery != nil, Commit: Position{Index: r.applied},
+	}
+	if r.config.DeclinesTransfers {
+		response.Position.Index = declinesAnyTransfer
+		if r.config.IsOnlySlow {
+			response.Position.Index = declinesAsSlow
+		}
+	}
+	response.Position.Term = topology.Term(r.config.DiskLevel)
+	if r.config.DiskLevel != DiskAmple && response.Position.Index == 0 {
+		response.Position.Index = declinesAsSlow
+	}
+	r.send(response)
 }
 
 func (r *Replica) handleAppend(m *Message) {

@@ -33,8 +33,7 @@ func (r *Replica) becomeLeader() {
 	r.role = Leader
 	r.leader = r.id
 	r.confirmation = nil // The voters have checked the lineage.
-	// The responses to the first heartbeat tell which disks are full, before the leader accepts or streams any batch.
-	r.leadership = leadership{firstIndex: r.log.lastIndex() + 1, isHeartbeatDue: true}
+	r.leadership = leadership{firstIndex: r.log.lastIndex() + 1}
 	r.updateFollowers()
 	r.log.append(Entry{Term: r.hard.Term, Kind: EntryNoop})
 }

@@ -36,15 +36,20 @@ func (h *Host) ComputeDiskDemand() diskspace.Demand {
 		storedBytes += totalBytes
 		largestBytes = max(largestBytes, fileBytes)
 	}
-	controlBytes := cmp.Or(h.options.ControlBytes, defaultControlBytes)
-	return diskspace.Demand{
-		ControlBytes: controlBytes + controlBytes/replicaControlDivisor*int64(len(h.sortedGroups)),
-		FlushBytes:   h.maintenance.usedBytes,
-		RewriteBytes: min(largestBytes, storedBytes/rewriteReserveDivisor),
-		// A follower that resumes receives its leaders' windows at once, which need space in the log and for a flush.
-		MarginBytes: max(min(storedBytes/reserveMarginDivisor, maxReserveMarginBytes), h.computeBurstBytes(storedBytes)),
+	demand := ComputeIdleDiskDemand(h.options.ControlBytes, len(h.sortedGroups), storedBytes, largestBytes)
+	demand.FlushBytes, demand.IsFlushBlocked = h.maintenance.usedBytes, isFlushBlocked
+	// A follower that resumes receives its leaders' windows at once, which need space in the log and for a flush.
+	demand.MarginBytes = max(min(storedBytes/reserveMarginDivisor, maxReserveMarginBytes), h.computeBurstBytes(storedBytes))
+	return demand
+}
 
-		IsFlushBlocked: isFlushBlocked,
+// ComputeIdleDiskDemand returns the demand of a node without writes, whose files have storedBytes, and at most largestBytes each.
+// controlBytes is HostOptions.ControlBytes.
+func ComputeIdleDiskDemand(controlBytes int64, replicaCount int, storedBytes, largestBytes int64) diskspace.Demand {
+	controlBytes = cmp.Or(controlBytes, defaultControlBytes)
+	return diskspace.Demand{
+		ControlBytes: controlBytes + controlBytes/replicaControlDivisor*int64(replicaCount),
+		RewriteBytes: min(largestBytes, storedBytes/rewriteReserveDivisor),
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"sync/atomic"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 )
 
 // MaxTotalBytes bounds all files together.
@@ -18,6 +20,12 @@ var ErrLimit = errors.New("the temporary files of answers exceed their limit")
 // TotalBytes is the size of all files of the process.
 var TotalBytes atomic.Int64
 
+// ErrNoSpace means that a file would take the space that a deletion needs.
+var ErrNoSpace = errors.New("the data directory's disk has no room for the temporary file of an answer")
+
+// Disk is the allocator of the volume of os.TempDir if the node's data is there too, or else nil.
+var Disk atomic.Pointer[diskspace.Allocator]
+
 // File is an unlinked temporary file. The zero value is empty. Its owner must call Close.
 type File struct {
 	file      *os.File
@@ -26,6 +34,14 @@ type File struct {
 
 // Append adds data, unless TotalBytes would exceed maxTotalBytes. After an error the content is unchanged.
 func (f *File) Append(data []byte, maxTotalBytes int64) (err error) {
+	if disk := Disk.Load(); disk != nil {
+		// Reads must outlast the refusal of batches, so they have the next higher priority.
+		space, err := disk.Reserve(diskspace.Backlog, int64(len(data)))
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrNoSpace, err)
+		}
+		defer space.Release()
+	}
 	if TotalBytes.Add(int64(len(data))) > maxTotalBytes {
 		err = fmt.Errorf("%w of %d bytes per node", ErrLimit, maxTotalBytes)
 	} else if f.file == nil {

@@ -93,6 +93,12 @@ func (osFS) FreeBytes(directory string) (int64, error) {
 	return int64(status.Bavail * uint64(status.Bsize)), nil
 }
 
+// IsSameVolume reports whether two paths exist on one volume of OS.
+func IsSameVolume(firstPath, secondPath string) bool {
+	var first, second unix.Stat_t
+	return unix.Stat(firstPath, &first) == nil && unix.Stat(secondPath, &second) == nil && first.Dev == second.Dev
+}
+
 func (file osFile) Size() (int64, error) {
 	info, err := file.Stat()
 	if err != nil {
