@@ -247,7 +247,7 @@ var mutants = []mutant{
 		{"replication/replica/lifecycle.go", "!replayed.hasState && c.options.IsFoundingOver", "false"},
 	}},
 	{"IDs of a lost history are accepted", "simulation.TestLaterWritesSurviveTheLossOfAGroup", false, []substitution{
-		{"replication/replica/routing/proposal.go", "sent.NameChecksum = p.part.NameChecksum", "sent.NameChecksum = 0"},
+		{"replication/replica/routing/proposal.go", "sent.Scope = p.part.NameChecksum,", "sent.Scope = 0,"},
 	}},
 	{"any schema checksum is accepted", "simulation.TestLaterWritesSurviveTheLossOfAGroup", false, []substitution{
 		{"storage/store/check.go", " && names.ChecksumSchemas(rows) == schemas", ""},
