@@ -705,6 +705,7 @@ paths:
       parameters:
         - {name: roles, in: query, required: true, schema: {type: string}, description: "Comma-separated: read, write, admin"}
         - {name: description, in: query, schema: {type: string, maxLength: 128}, description: "Who uses the token"}
+        - {name: "match[]", in: query, schema: {type: array, maxItems: 100, items: {type: string}}, description: "Selectors whose union is the token's scope. Not with the role admin"}
         - {$ref: "#/components/parameters/secretHash"}
         - {$ref: "#/components/parameters/precondition"}
       responses:
@@ -1055,6 +1056,7 @@ components:
       properties:
         id: {type: string}
         roles: {type: string, example: "read,write"}
+        match: {type: array, items: {type: string}, description: "The selectors of its scope. Absent if it has all series"}
         description: {type: string}
         created_at: {type: string, format: date-time}
         expires_at: {type: string, format: date-time, description: Set by a rotation}
