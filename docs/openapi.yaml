@@ -979,6 +979,7 @@ components:
         pending_shard_count: {type: integer, description: The last of those that await their first leaders. Absent if 0}
         healing_suspended: {type: boolean}
         requires_tokens: {type: boolean, description: Absent if false}
+        is_scoped: {type: boolean, description: "The token has a scope, so sizes and log positions are zero or null, and problems are omitted"}
         complete_omissions: {type: boolean, description: No batch was stored before format version 5. Absent if false}
         retention_problem:
           type: object

@@ -76,6 +76,9 @@ func (c *statusCommand) printStatus(status clusterstatus.Status) error {
 			return err
 		}
 	}
+	if status.IsScoped {
+		fmt.Println("\nThe token has a scope, so sizes, log positions and problems are omitted.")
+	}
 	for _, problem := range status.Problems {
 		fmt.Printf("\n%s: %s\n  %s\n", problem.Condition, formatList(problem.Subjects), problem.Remedy)
 	}
@@ -106,7 +109,7 @@ func printNodes(output io.Writer, status clusterstatus.Status) error {
 	for _, node := range status.Nodes {
 		diskSize := "-"
 		freeSize := "-"
-		if node.IsReachable {
+		if node.IsReachable && !status.IsScoped {
 			diskSize, freeSize = humanize.IBytes(uint64(node.DiskBytes)), humanize.IBytes(uint64(node.FreeBytes))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n",

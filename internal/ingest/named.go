@@ -38,9 +38,12 @@ var (
 
 // parseNamedLine appends a named row for the line at start, unless it returns a problem.
 func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, problem lineProblem) {
+	earlierViolation := p.request.scopeViolation
 	output, fieldCount, newline, problem := p.encodeNamedLine(start)
 	if problem.cause == causeNone {
 		p.request.addNamedRow(output, p.key, hash, p.line, fieldCount)
+	} else if problem.cause != causeRetention { // A malformed line names no series, and must not cost a scoped writer its other lines.
+		p.request.scopeViolation = earlierViolation
 	}
 	return newline, problem
 }

@@ -244,7 +244,7 @@ func checkWritesOutsideTheScope(t *testing.T, options harness.Options) {
 	before := f.describeState()
 	const permitted = "turbine,farm=f1,turbine=t1 power=9 2\nturbine,farm=f1,turbine=new power=9 2\n"
 	for _, path := range []string{"/write", "/api/v2/write", "/api/v3/write_lp?precision=ns"} {
-		for _, line := range []string{other, "turbine,farm=f1,turbine=t2 power=9 2", "turbine,turbine=t1 power=9 2", "turbine,farm=f2,turbine=t2 power=invalid 2"} {
+		for _, line := range []string{other, "turbine,farm=f1,turbine=t2 power=9 2", "turbine,turbine=t1 power=9 2", other + "malformed value="} {
 			f.requireAnswer(http.StatusForbidden, farmToken, "POST "+path, permitted+line)
 		}
 		f.requireAnswer(http.StatusForbidden, fieldToken, "POST "+path, permitted+own)
@@ -276,6 +276,12 @@ func checkWritesOutsideTheScope(t *testing.T, options harness.Options) {
 		t.Fatalf("the state is\n%s\nexpected\n%s", after, before)
 	}
 
+	if text := f.requireAnswer(http.StatusBadRequest, farmToken, "POST /write", own+"malformed value="); !strings.Contains(text, "partial write") {
+		t.Fatalf("a malformed line gets %s, expected a partial write", text)
+	}
+	if text := f.requireAnswer(http.StatusForbidden, farmToken, "POST /write", other, "User-Agent", "Telegraf/1.39"); json.Valid([]byte(text)) {
+		t.Fatalf("Telegraf gets %s, expected plain text, on which it keeps its batch", text)
+	}
 	writer = f.openClient(f.Nodes[1].URL, fieldToken)
 	for value := range 3 {
 		if err := writeWithClient(t, writer, float64(70+value), "f1/t1/power", "f1/new/power"); err != nil {

@@ -198,12 +198,16 @@ func sendRefusal(response http.ResponseWriter, request *http.Request, refusal *a
 		}
 		response.Header().Add("WWW-Authenticate", `Bearer realm="sensorlog"`)
 	}
-	// Telegraf's influxdb output discards its batch on a 4xx with a JSON body, and keeps it if the body is text.
-	if request.URL.Path == "/write" && strings.HasPrefix(request.UserAgent(), "Telegraf") {
+	if needsTextRefusal(request) {
 		http.Error(response, refusal.message, refusal.status)
 		return
 	}
 	writeError(response, refusal.status, refusal.code, refusal.message)
+}
+
+// needsTextRefusal recognizes Telegraf's influxdb output, which discards its batch on a 4xx with a JSON body, and keeps it if the body is text.
+func needsTextRefusal(request *http.Request) bool {
+	return request.URL.Path == "/write" && strings.HasPrefix(request.UserAgent(), "Telegraf")
 }
 
 // writeRejection sends a 503 for a request that had no effect.

@@ -216,6 +216,10 @@ func sendWriteError(response http.ResponseWriter, request *http.Request, err err
 		failure = &ingest.Error{Class: ingest.Unknown, Message: err.Error()}
 	}
 	mapping := writeFailures[failure.Class]
+	if failure.Class == ingest.Forbidden && needsTextRefusal(request) {
+		http.Error(response, failure.Message, mapping.status)
+		return
+	}
 	body := writeErrorBody{Error: failure.Message, Code: mapping.code, Message: failure.Message, InvalidLines: failure.Lines}
 	if mapping.status == http.StatusServiceUnavailable {
 		body.Outcome = failure.Class.String()

@@ -58,7 +58,7 @@ func (s Status) Summarize() string {
 		}
 	}
 	series := "an unknown number of"
-	if s.CountLeaders() == len(s.Shards) {
+	if s.CountLeaders() == len(s.Shards) && !s.IsScoped {
 		var seriesCount int64
 		for _, shard := range s.Shards {
 			if shard.SeriesCount != nil {

@@ -12,7 +12,7 @@ import { Table, createNumberCell } from "./table.js";
  * @typedef {{name: string, http_address: string, zone: string, state: string, reachable: boolean, replica_count: number,
  *   leader_count: number, disk_bytes: number, free_bytes: number}} ClusterNode
  * @typedef {{severity: string, condition: string, subjects: string[] | null, remedy: string}} Problem
- * @typedef {{nodes: ClusterNode[], shards: Shard[], shard_key: string, locality_key: string, problems: Problem[]}} Cluster
+ * @typedef {{nodes: ClusterNode[], shards: Shard[], shard_key: string, locality_key: string, problems: Problem[], is_scoped?: boolean}} Cluster
  */
 
 const MAX_SUBJECTS = 20;
@@ -48,7 +48,7 @@ function createShardCell(shard) {
   const title = [
     shard.disk_bytes !== null
       ? `Shard ${shard.id}: term ${shard.term}, commit index ${shard.commit_index}, ${shard.series_count} series, ${formatBytes(shard.disk_bytes)}`
-      : `Shard ${shard.id} is in an unknown state`,
+      : `Shard ${shard.id} ${shard.leader ? `is led by ${shard.leader}` : "is in an unknown state"}`,
     ...shard.replicas.map((replica) => `${replica.node}: ${replica.state}, lag ${replica.lag ?? "unknown"}`),
   ].join("\n");
   return createElement("div", { className: `shard ${shard.leader ? isHealthy ? "good" : "warning" : "bad"}`, title },
@@ -64,12 +64,12 @@ function buildReplicaRow(shard, replica) {
   ];
 }
 
-/** @param {ClusterNode} node @param {{shard: Shard, replica: Replica}[]} replicas Those on the node. */
-function buildNodeRow(node, replicas) {
+/** @param {ClusterNode} node @param {{shard: Shard, replica: Replica}[]} replicas Those on the node. @param {boolean} hasSizes */
+function buildNodeRow(node, replicas, hasSizes) {
   return [
     node.name, createStateCell(node.state), node.http_address, node.zone, createNumberCell(node.replica_count), createNumberCell(node.leader_count),
     createNumberCell(computeKnownSum(replicas.map(({ replica }) => replica.lag))),
-    ...[node.disk_bytes, node.free_bytes].map((bytes) => createNumberCell(node.reachable ? bytes : null, formatBytes)),
+    ...[node.disk_bytes, node.free_bytes].map((bytes) => createNumberCell(node.reachable && hasSizes ? bytes : null, formatBytes)),
   ];
 }
 
@@ -101,9 +101,10 @@ export function createClusterView() {
       "Shards with a leader": `${shards.filter((shard) => shard.leader).length} of ${shards.length}`,
       "Replicas not current": formatNumber(behind.length),
     }));
-    updateChildren(problemList, ...cluster.problems.length > 0 ? cluster.problems.map(createProblemNote) : [createNote("None.")]);
+    const noProblems = createNote(cluster.is_scoped ? "A token with a scope does not see them." : "None.");
+    updateChildren(problemList, ...cluster.problems.length > 0 ? cluster.problems.map(createProblemNote) : [noProblems]);
     nodeTable.show(["Name", "State", "Address", "Zone", "Replicas", "Leaders", "Lag (entries)", "Segments", "Free"],
-      nodes.map((node) => buildNodeRow(node, replicasByNode.get(node.name) ?? [])));
+      nodes.map((node) => buildNodeRow(node, replicasByNode.get(node.name) ?? [], !cluster.is_scoped)));
     updateChildren(shardGrid, ...shards.map(createShardCell));
     updateChildren(catchUpNote, behind.length === 0 ? "Every replica is current." : "");
     catchUpTable.show(["Shard", "Node", "State", "Lag (entries)", "Note"], behind.map(({ shard, replica }) => buildReplicaRow(shard, replica)));
