@@ -155,6 +155,9 @@ func (c *Client) send(request *http.Request) (int, []byte, error) {
 // response, or an aborted response.
 var ErrUnavailable = errors.New("unavailable")
 
+// ErrInvalid marks a read that got status 400.
+var ErrInvalid = errors.New("status 400")
+
 // Query holds the parameters of a read.
 type Query struct {
 	Selector   string
@@ -191,14 +194,31 @@ func (c *Client) Get(requestURL string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.sendRead(request)
+}
+
+// ReadRemote sends one Prometheus remote read request, given as an uncompressed protocol buffer.
+func (c *Client) ReadRemote(requestURL string, message []byte) ([]byte, error) {
+	request, err := http.NewRequest(http.MethodPost, requestURL, bytes.NewReader(snappy.Encode(nil, message)))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	request.Header.Set("Content-Encoding", "snappy")
+	return c.sendRead(request)
+}
+
+func (c *Client) sendRead(request *http.Request) ([]byte, error) {
 	status, body, err := c.send(request)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	case status == http.StatusServiceUnavailable:
 		return nil, fmt.Errorf("%w: %s: %s", ErrUnavailable, request.URL.Host+request.URL.Path, body)
+	case status == http.StatusBadRequest:
+		return nil, fmt.Errorf("%s: %w: %s", request.URL, ErrInvalid, body)
 	case status != http.StatusOK:
-		return nil, fmt.Errorf("%s: status %d: %s", requestURL, status, body)
+		return nil, fmt.Errorf("%s: status %d: %s", request.URL, status, body)
 	}
 	return body, nil
 }

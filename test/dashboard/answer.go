@@ -16,7 +16,7 @@ import (
 )
 
 // seriesKey is zero for the series of a combined query.
-type seriesKey struct{ turbine, field string }
+type seriesKey struct{ turbine, field, state string }
 
 type answer map[seriesKey][]sample
 
@@ -29,6 +29,9 @@ func (q *query) decodeAnswer(body []byte) (answer, error) {
 	}
 	if q.endpoint == influxQLEndpoint {
 		return q.decodeInfluxQL(body)
+	}
+	if q.endpoint == remoteReadEndpoint {
+		return q.decodeRemoteRead(body)
 	}
 	decode := map[string]func([]byte) ([]record, error){"csv": decodeCSV, "parquet": decodeParquet}[q.parameters.Get("format")]
 	if decode == nil {
@@ -76,6 +79,9 @@ func parseMilliseconds(text string) (int64, error) {
 // parseSample returns NaN for an empty value.
 func (q *query) parseSample(timestamp, value string) (sample, error) {
 	time, err := parseMilliseconds(timestamp)
+	if q.binWidth > 0 {
+		time, err = strconv.ParseInt(timestamp, 10, 64)
+	}
 	if err != nil || value == "" {
 		return sample{time, math.NaN()}, err
 	}
@@ -95,11 +101,15 @@ func (q *query) decodeJSON(body []byte) (answer, error) {
 	if err := json.Unmarshal(body, &decoded); err != nil {
 		return nil, err
 	}
-	result := answer{}
+	result, timeColumn := answer{}, "timestamps"
+	if q.binWidth > 0 {
+		timeColumn = "bins"
+	}
+	var ranked []sample
 	for _, series := range decoded.Series {
 		var labels map[string]string
 		var timestamps, values []json.Number
-		err := errors.Join(json.Unmarshal(series["labels"], &labels), json.Unmarshal(series["timestamps"], &timestamps), json.Unmarshal(series[q.getValueColumn()], &values))
+		err := errors.Join(json.Unmarshal(series["labels"], &labels), json.Unmarshal(series[timeColumn], &timestamps), json.Unmarshal(series[q.getValueColumn()], &values))
 		if err != nil || len(values) != len(timestamps) {
 			return nil, errors.Join(fmt.Errorf("series %v has %d timestamps and %d values", labels, len(timestamps), len(values)), err)
 		}
@@ -113,6 +123,10 @@ func (q *query) decodeJSON(body []byte) (answer, error) {
 		if err := q.addSeries(result, labels, samples); err != nil {
 			return nil, err
 		}
+		ranked = append(ranked, samples[0])
+	}
+	if q.limit > 0 {
+		return result, q.checkRanking(result, ranked)
 	}
 	return result, nil
 }
@@ -195,7 +209,7 @@ func (q *query) decodePromQL(body []byte) (answer, error) {
 }
 
 func (q *query) addSeries(result answer, labels map[string]string, samples []sample) error {
-	key := seriesKey{labels["turbine"], cmp.Or(labels["__name__"], labels["sensor"])}
+	key := seriesKey{labels["turbine"], cmp.Or(labels["__name__"], labels["sensor"]), labels["_state"]}
 	if !q.isCombined {
 		if key.field == "" && q.usesPromQL && len(q.fields) == 1 { // The function has dropped the name.
 			key.field = fieldNames[q.fields[0]]

@@ -39,7 +39,7 @@ type Options struct {
 	QueriesPerSecond int    // Upper limit; default 100.
 	// Churn selects the workload of churn.go, which sets the cluster's retention period and rebuilds its directory.
 	Churn bool
-	// OmitsReports leaves out the queries of report.go, some of which release 0.2.0 answers differently.
+	// OmitsReports leaves out the queries of report.go and analysis.go, some of which earlier releases lack or answer differently.
 	OmitsReports bool
 	// UsesInfluxQL asks for the panels in InfluxQL. That sees no series of remote write, so line protocol replaces it.
 	UsesInfluxQL bool
@@ -72,8 +72,10 @@ type Workload struct {
 func Start(options Options) *Workload {
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &Workload{options: options, client: options.Credentials.NewClient(requestTimeout), cancel: cancel, counts: map[string]int{}}
+	drawAnalysisKind := func(random *rand.Rand) string { return pickRandom(random, analysisKinds...) }
 	if options.Churn {
 		w.startChurn(ctx)
+		w.startReaders(ctx, 2200, 0.2, drawAnalysisKind)
 		w.startReaders(ctx, 200, 1, func(random *rand.Rand) string { return pickRandom(random, churnKinds...) })
 		return w
 	}
@@ -81,6 +83,7 @@ func Start(options Options) *Workload {
 	w.startReaders(ctx, 200, 1, drawKind)
 	if !options.OmitsReports { // They have readers of their own, so that they take nothing from the panels.
 		w.startReaders(ctx, 1200, 0.3, func(random *rand.Rand) string { return pickRandom(random, reportKinds...) })
+		w.startReaders(ctx, 2200, 0.2, drawAnalysisKind)
 	}
 	return w
 }

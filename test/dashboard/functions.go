@@ -50,15 +50,28 @@ func (q *query) areEqual(a, b sample) bool {
 	switch q.function {
 	case "sum", "mean":
 		tolerance = 1e-12 * math.Abs(b.value)
-	case "stddev", "integral", "coverage", "time_weighted_mean", "rate", "increase", "delta":
+	case "p5", "p50", "p99":
+		tolerance = 1e-3 * math.Abs(b.value)
+	case "max":
+		if q.binsMeans {
+			tolerance = 1e-12 * math.Abs(b.value)
+		}
+	case "seconds", "stddev", "integral", "coverage", "time_weighted_mean", "rate", "increase", "delta":
 		tolerance = 1e-9 * math.Abs(b.value)
 	}
 	return a.time == b.time && (math.Abs(a.value-b.value) <= tolerance || math.IsNaN(a.value) && math.IsNaN(b.value))
 }
 
-func (q *query) computeSeries(t *turbine, field, version int) (expected []sample) {
+func (q *query) computeSeries(t *turbine, field, version int, state string) (expected []sample) {
+	if state != "" {
+		return q.computeState(t, field, version, state)
+	}
+	if q.binWidth > 0 {
+		return q.computeBins(t, field, version)
+	}
+	percent, isPercentile := percentiles[q.function]
 	for _, window := range q.windows {
-		switch samples := t.listSamples(field, version, window.timeRange); {
+		switch samples := q.listMatches(t, field, version, window.timeRange); {
 		case q.function == gapFunction:
 			expected = q.listGaps(samples, window.timeRange)
 		case slices.Contains(weightedFunctions, q.function):
@@ -72,6 +85,8 @@ func (q *query) computeSeries(t *turbine, field, version int) (expected []sample
 				expected = append(expected, sample{window.label, q.extrapolateChange(samples, window.timeRange)})
 			}
 		case len(samples) == 0:
+		case isPercentile:
+			expected = append(expected, sample{window.label, computePercentile(samples, percent)})
 		case q.function != "":
 			expected = append(expected, sample{window.label, functions[q.function](samples)})
 		case q.isLatest:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -92,21 +93,41 @@ func (t *turbine) listSamples(field, version int, bounds timeRange) (samples []s
 
 // compareVersion returns the first difference between the answer and one version of a turbine.
 func (q *query) compareVersion(actual answer, t *turbine, version int) error {
-	for _, field := range q.fields {
-		returned, expected := actual[seriesKey{t.name, fieldNames[field]}], q.computeSeries(t, field, version)
+	for field, key := range q.listSeries(t) {
+		returned, expected := actual[key], q.computeSeries(t, field, version, key.state)
 		if q.function == gapFunction && len(returned) == 0 && len(t.listSamples(field, version, allTime)) == 0 {
 			continue // A series without readings may or may not be defined.
+		}
+		if len(returned) == 0 && q.isPastLimit(actual, expected) {
+			continue
 		}
 		index := 0
 		for index < min(len(returned), len(expected)) && q.areEqual(returned[index], expected[index]) {
 			index++
 		}
 		if index < max(len(returned), len(expected)) {
-			return fmt.Errorf("%s has %d samples, and from index %d on %v; version %d has %d, and %v", fieldNames[field],
+			return fmt.Errorf("%v has %d samples, and from index %d on %v; version %d has %d, and %v", key,
 				len(returned), index, returned[index:min(len(returned), index+2)], version, len(expected), expected[index:min(len(expected), index+2)])
 		}
 	}
 	return nil
+}
+
+// listSeries yields the field and the key of each series that the answer may have for t.
+func (q *query) listSeries(t *turbine) iter.Seq2[int, seriesKey] {
+	states := q.states
+	if states == nil {
+		states = []string{""}
+	}
+	return func(yield func(int, seriesKey) bool) {
+		for _, field := range q.fields {
+			for _, state := range states {
+				if !yield(field, seriesKey{t.name, fieldNames[field], state}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // requireVersion returns nil if the answer shows a version of t from first to last.
@@ -137,10 +158,11 @@ func (q *query) compareAnswer(actual answer, first, last Versions, isLeaderRead 
 		if err := q.requireVersion(actual, t, first[t.index], last[t.index], isLeaderRead); err != nil {
 			return err
 		}
-		for _, field := range q.fields {
-			delete(actual, seriesKey{t.name, fieldNames[field]})
+		for _, key := range q.listSeries(t) {
+			delete(actual, key)
 		}
 	}
+	delete(actual, cutoffKey)
 	for key := range actual {
 		return fmt.Errorf("unexpected series %v", key)
 	}

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 )
@@ -24,7 +27,7 @@ var queryKinds = []struct {
 // QueryKinds returns the names under which CountOperations counts checked answers.
 func (w *Workload) QueryKinds() (names []string) {
 	if w.options.Churn {
-		return churnKinds
+		return slices.Concat(churnKinds, analysisKinds)
 	}
 	for _, kind := range queryKinds {
 		names = append(names, kind.name)
@@ -32,7 +35,7 @@ func (w *Workload) QueryKinds() (names []string) {
 	if w.options.OmitsReports {
 		return names
 	}
-	return append(names, reportKinds...)
+	return slices.Concat(names, reportKinds, analysisKinds)
 }
 
 func drawKind(random *rand.Rand) string {
@@ -64,9 +67,12 @@ type query struct {
 	isLatest bool
 	// isCombined means one mean over all turbines.
 	isCombined bool
-	// maxGap and isLinear apply to the time-weighted functions, and maxGap also to gaps.
+	// maxGap and isLinear apply to the time-weighted functions, and maxGap also to gaps and analyses.
 	maxGap   int64
 	isLinear bool
+	analysis
+	// remoteRead is the body of a request to remoteReadEndpoint.
+	remoteRead *prompb.ReadRequest
 }
 
 var allFields = []int{0, 1, 2, 3, 4}
@@ -103,6 +109,8 @@ func (w *Workload) buildFullQuery() *query {
 
 func (w *Workload) drawQuery(random *rand.Rand, kind string) *query {
 	switch {
+	case slices.Contains(analysisKinds, kind):
+		return w.drawAnalysis(random, kind)
 	case w.options.Churn:
 		return w.drawChurnQuery(random, kind)
 	case slices.Contains(reportKinds, kind):
@@ -234,22 +242,34 @@ func (q *query) setSteps(selector string, now, step int64) {
 	}
 }
 
+func (q *query) sendRequest(client *apiclient.Client, baseURL string, parameters url.Values) (body []byte, err error) {
+	requestURL := baseURL + "/api/v1/" + q.endpoint + "?" + parameters.Encode()
+	switch q.endpoint {
+	case influxQLEndpoint:
+		return client.Get(baseURL + "/query?" + q.parameters.Encode())
+	case remoteReadEndpoint:
+		message, err := q.remoteRead.Marshal()
+		if err != nil {
+			return nil, err
+		}
+		return client.ReadRemote(requestURL, message)
+	}
+	return client.Get(requestURL)
+}
+
 // checkQuery calls getLast once the answer has arrived.
 func (w *Workload) checkQuery(client *apiclient.Client, baseURL string, q *query, isFollower bool, first Versions, getLast func() Versions) error {
 	parameters := maps.Clone(q.parameters)
 	if isFollower {
 		parameters.Set("consistency", "follower")
 	}
-	requestURL := baseURL + "/api/v1/" + q.endpoint + "?" + parameters.Encode()
-	if q.endpoint == influxQLEndpoint {
-		requestURL = baseURL + "/query?" + q.parameters.Encode()
-	}
-	body, err := client.Get(requestURL)
-	if err != nil {
+	body, err := q.sendRequest(client, baseURL, parameters)
+	hasExpired := w.options.Churn && w.floor.Load() > q.windows[0].start-q.maxGap
+	if err != nil && (!hasExpired || !q.needsReadings || !errors.Is(err, apiclient.ErrInvalid)) {
 		return err
 	}
 	endTime, last := time.Now(), getLast()
-	if w.options.Churn && q.function == "" && w.floor.Load() > q.windows[0].start {
+	if err != nil || hasExpired && q.function == "" && q.remoteRead == nil {
 		return errUnchecked
 	}
 	actual, err := q.decodeAnswer(body)
@@ -259,7 +279,7 @@ func (w *Workload) checkQuery(client *apiclient.Client, baseURL string, q *query
 		err = q.compareAnswer(actual, first, last, !isFollower && client == w.client)
 	}
 	if err != nil {
-		return fmt.Errorf("wrong answer from %s at %s to %s %v: %w", baseURL, endTime.Format(time.StampMilli), q.endpoint, parameters, err)
+		return fmt.Errorf("wrong answer from %s at %s to %s %v %v: %w", baseURL, endTime.Format(time.StampMilli), q.endpoint, parameters, q.remoteRead, err)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/juniper-grid/sensorlog/test/dashboard"
 	"github.com/juniper-grid/sensorlog/test/harness"
@@ -80,7 +84,7 @@ func TestDashboardsFindPlantedBugs(t *testing.T) {
 		{"CSV is stale", "format=csv", serveStale},
 		{"CSV omits a turbine", "format=csv", rewriteQuery("%7B", url.QueryEscape(`{turbine!="t0",`))},
 		{"Parquet omits a turbine", "format=parquet", rewriteQuery("%7B", url.QueryEscape(`{turbine!="t0",`))},
-		{"churn: a farm's list is stale", "farm%3D", rewriteQuery("%7B", url.QueryEscape(`{turbine!~".*2",`))},
+		{"churn: a farm's list is stale", "farm%3D", rewriteQuery("_bucket", url.QueryEscape(`turbine!~".*2",_bucket`))},
 		{"churn: deletion is dropped", "/api/v1/delete", func(http.ResponseWriter, *http.Request, http.Handler) {}},
 		{"churn: batch ID is ignored", "/api/v2/write", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
 			request.Header.Del("Idempotency-Key")
@@ -92,6 +96,27 @@ func TestDashboardsFindPlantedBugs(t *testing.T) {
 				request.Body = io.NopCloser(strings.NewReader(form))
 				request.ContentLength = int64(len(form))
 			}
+			node.ServeHTTP(writer, request)
+		}},
+		{"median has the wrong rank", "functions=p50", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+			response := httptest.NewRecorder()
+			rewriteQuery("=p50", "=p52")(response, request, node)
+			_, _ = io.WriteString(writer, strings.ReplaceAll(response.Body.String(), `"p52"`, `"p50"`))
+		}},
+		{"condition is ignored", "where=alarm", rewriteQuery("%21%3D+1", "%21%3D+9")},
+		{"bins are of another sensor", "bin_by=power", rewriteQuery("bin_by=power", "bin_by=wind_speed")},
+		{"ranking omits a turbine", "order_by=", rewriteQuery("%7B", url.QueryEscape(`{turbine!="t0",`))},
+		{"ranking is reversed", "order_by=-", rewriteQuery("order_by=-", "order_by=")},
+		{"states last too long", "/states", rewriteQuery("max_gap=", "max_gap=9")},
+		{"remote read starts 1 ms late", "/api/v1/read?", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+			var decoded prompb.ReadRequest
+			body, _ := io.ReadAll(request.Body)
+			if message, err := snappy.Decode(nil, body); err == nil && decoded.Unmarshal(message) == nil && len(decoded.Queries) > 0 {
+				decoded.Queries[0].StartTimestampMs++
+				message, _ = decoded.Marshal() // It has just been decoded.
+				body = snappy.Encode(nil, message)
+			}
+			request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 			node.ServeHTTP(writer, request)
 		}},
 	} {
