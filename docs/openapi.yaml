@@ -282,7 +282,7 @@ paths:
       - {name: step, in: query, schema: {type: string}, description: "List the changed buckets of this length: a duration, or day, week, month or year"}
       - {name: offset, in: query, schema: {type: string}, description: "Shift of the buckets from the Unix epoch"}
       - {name: time_zone, in: query, schema: {type: string}, description: "IANA time zone of a calendar step"}
-      - {name: format, in: query, schema: {type: string, enum: [json, compact], default: json}, description: "Format of the response"}
+      - {name: format, in: query, schema: {type: string, enum: [json, arrow, compact], default: json}, description: "Format of the response"}
     get:
       summary: The change feed. See changes.md
       x-roles: [read]
@@ -292,6 +292,7 @@ paths:
           content:
             application/x-ndjson: {schema: {type: string}}
             application/vnd.sensorlog.changes: {schema: {type: string, format: binary}}
+            application/vnd.apache.arrow.stream: {schema: {type: string, format: binary}}
         "410": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
     post:
@@ -303,6 +304,7 @@ paths:
           content:
             application/x-ndjson: {schema: {type: string}}
             application/vnd.sensorlog.changes: {schema: {type: string, format: binary}}
+            application/vnd.apache.arrow.stream: {schema: {type: string, format: binary}}
         "410": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/query:

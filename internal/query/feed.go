@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,7 +111,7 @@ func (s *Service) Changes(ctx context.Context, subscription Subscription, sink F
 	}
 	err = f.sendRounds(ctx)
 	if err == nil || f.hasUncoveredEvents && ctx.Err() == nil {
-		return errors.Join(err, f.sendCursor())
+		return cmp.Or(err, f.sendCursor())
 	}
 	return err
 }

@@ -156,3 +156,23 @@ func TestSubscriberFindsPlantedBugs(t *testing.T) {
 		}
 	}
 }
+
+func TestCursorContinuesIntoAddedShards(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 2, Flags: []string{"--group-size", "1"}})
+	writeFarm := func(farm string, turbineCount int) {
+		var body string
+		for turbine := range turbineCount {
+			body += fmt.Sprintf("fleet,farm=%s,turbine=%[1]s%d power=1 1\n", farm, turbine)
+		}
+		writeUntilAcknowledged(cluster, cluster.Nodes[0], farm, body)
+	}
+	writeFarm("old", 40)
+	options := subscriber.Options{URLs: cluster.URLs(), Selectors: []string{"power"}}
+	following, absent := startSubscriber(t, options), startSubscriber(t, options)
+	requireNoError(t, absent.Verify(t.Context()))
+	runUntilSuccess(cluster, cluster.Nodes[0], "shard", "add", "2", "--from", "2")
+	writeFarm("new", 4)
+	requireSeriesOnShards(t, cluster, 2, 4)
+	requireNoError(t, errors.Join(following.Verify(t.Context()), absent.Verify(t.Context())))
+}

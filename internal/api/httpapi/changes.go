@@ -15,13 +15,15 @@ import (
 const (
 	changesPath = "/api/v1/changes"
 	// subscriberBufferBytes is the memory of a subscription between its rounds.
-	subscriberBufferBytes = 512 << 10
+	subscriberBufferBytes, arrowSubscriberBufferBytes = 512 << 10, 1280 << 10
 )
 
 var (
-	changesParameters = []string{"match[]", "cursor", "follow", "step", "offset", "time_zone", "format", "precision"}
-	booleanChoices    = map[string]bool{"": false, "false": false, "true": true}
-	isCompactByFormat = map[string]bool{"": false, "json": false, format.CompactName: true}
+	changesParameters    = []string{"match[]", "cursor", "follow", "step", "offset", "time_zone", "format", "precision"}
+	booleanChoices       = map[string]bool{"": false, "false": false, "true": true}
+	changesTypesByFormat = map[string]string{
+		"": format.ChangesContentType, "json": format.ChangesContentType, "arrow": format.ArrowContentType, format.CompactName: changepage.ContentType,
+	}
 
 	errNodeStopping = fmt.Errorf("%w: the node is stopping; continue from the last cursor on another one", query.ErrUnavailable)
 )
@@ -42,7 +44,7 @@ func registerChangesRoutes(routes *routeTable, handler *changesHandler) {
 }
 
 func (h *changesHandler) serveChanges(response http.ResponseWriter, request *http.Request, ticket *query.Ticket) {
-	answer := &changesAnswer{answerStream: answerStream{response: response, request: request, contentType: changepage.ContentType}}
+	answer := &changesAnswer{answerStream: answerStream{response: response, request: request}}
 	defer answer.spool.Close()
 	subscription, err := h.parseSubscription(answer, ticket)
 	if err != nil {
@@ -58,6 +60,9 @@ func (h *changesHandler) serveChanges(response http.ResponseWriter, request *htt
 		}
 		return answer.writePage(page, isCursor)
 	})
+	if err == nil && answer.writer != nil {
+		err = answer.writer.Finish()
+	}
 	if err == nil {
 		err = answer.writePiece(nil, query.PieceFlags{IsLast: true})
 	}
@@ -67,7 +72,9 @@ func (h *changesHandler) serveChanges(response http.ResponseWriter, request *htt
 	if answer.hasStarted {
 		var last changepage.Encoder
 		last.AppendError(err.Error())
-		_ = answer.writePage(last.TakePage(), true) // The abort follows in any case.
+		if answer.writePage(last.TakePage(), true) != nil || errors.Is(err, errNodeStopping) {
+			panic(http.ErrAbortHandler) // Subscribers come and go, so this is not worth a line in the log.
+		}
 	} else if errors.Is(err, query.ErrCursorGone) {
 		writeError(response, http.StatusGone, "gone", err.Error())
 		return
@@ -100,9 +107,15 @@ func (h *changesHandler) parseSubscription(answer *changesAnswer, ticket *query.
 	}
 	answer.isEndless = subscription.Follows
 	precision := parameters.parsePrecision()
-	if isCompact := parseChoice(parameters, "format", isCompactByFormat, "json or compact"); !isCompact {
-		answer.contentType, answer.printer = format.ChangesContentType, format.NewChangePrinter(precision, answer.writeBytes)
-	} else if precision != 1 {
+	answer.contentType = parseChoice(parameters, "format", changesTypesByFormat, "json, arrow or compact")
+	bufferBytes := subscriberBufferBytes
+	switch {
+	case parameters.err != nil:
+	case answer.contentType == format.ChangesContentType:
+		answer.writer = format.NewChangePrinter(precision, answer.writeBytes)
+	case answer.contentType == format.ArrowContentType:
+		answer.writer, bufferBytes = format.NewChangeArrowWriter(precision, answer.writeBytes), arrowSubscriberBufferBytes
+	case precision != 1:
 		parameters.fail("precision is %.50q, but format=compact always has nanoseconds", parameters.get("precision"))
 	}
 	if subscription.Cursor == "" {
@@ -111,20 +124,20 @@ func (h *changesHandler) parseSubscription(answer *changesAnswer, ticket *query.
 	if parameters.err != nil {
 		return subscription, parameters.err
 	}
-	return subscription, ticket.ChargeBuffers(subscriberBufferBytes)
+	return subscription, ticket.ChargeBuffers(bufferBytes)
 }
 
 // changesAnswer is the body of a subscription.
 type changesAnswer struct {
 	answerStream
 	isEndless bool
-	printer   *format.ChangePrinter // Nil for format=compact.
+	writer    format.ChangeWriter // Nil for format=compact.
 	frame     []byte
 }
 
 func (a *changesAnswer) writePage(page []byte, mustFlush bool) (err error) {
-	if a.printer != nil {
-		err = a.printer.PrintPage(page)
+	if a.writer != nil {
+		err = a.writer.WritePage(page)
 	} else {
 		a.frame = changepage.AppendFramedPage(a.frame[:0], page)
 		err = a.writeBytes(a.frame)

@@ -15,6 +15,15 @@ const ChangesContentType = "application/x-ndjson"
 // changePieceBytes is the size from which a ChangePrinter passes on its text. A page can grow fiftyfold.
 const changePieceBytes = 128 << 10
 
+// eventTypeNames is indexed by changepage.EventType.
+var eventTypeNames = []string{"readings", "deletion", "changed", "floor", "cursor", "error"}
+
+// ChangeWriter converts the pages of the change feed to a format.
+type ChangeWriter interface {
+	WritePage(page []byte) error
+	Finish() error
+}
+
 // ChangePrinter prints the pages of the change feed as one JSON object per line.
 type ChangePrinter struct {
 	table   Table
@@ -31,8 +40,11 @@ func NewChangePrinter(precision int64, write func(lines []byte) error) *ChangePr
 	return &ChangePrinter{table: Table{Precision: precision}, write: write}
 }
 
-// PrintPage writes all events of page.
-func (p *ChangePrinter) PrintPage(page []byte) error {
+// Finish does nothing, since lines need no end marker.
+func (p *ChangePrinter) Finish() error { return nil }
+
+// WritePage writes all events of page.
+func (p *ChangePrinter) WritePage(page []byte) error {
 	if err := p.decoder.VisitEvents(page, p.printEvent); err != nil {
 		return err
 	}
@@ -48,26 +60,26 @@ func (p *ChangePrinter) flushText() error {
 }
 
 func (p *ChangePrinter) printEvent(event *changepage.Event) error {
-	text := p.text
+	text := append(append(append(p.text, `{"type":"`...), eventTypeNames[event.Type]...), '"')
 	switch event.Type {
 	case changepage.EventReadings:
-		text = append(p.appendTimestamps(p.appendSeries(text, "readings", event), event.Timestamps), `,"values":[`...)
+		text = append(p.appendTimestamps(p.appendSeries(text, event), event.Timestamps), `,"values":[`...)
 		for index := range event.Values {
 			text = append(appendJSONValue(text, &event.Values[index]), ',')
 		}
 		text = append(bytes.TrimSuffix(text, []byte{','}), ']')
 	case changepage.EventChanged:
-		text = p.appendTimestamps(p.appendSeries(text, "changed", event), event.Timestamps)
+		text = p.appendTimestamps(p.appendSeries(text, event), event.Timestamps)
 	case changepage.EventDeletion:
-		text = p.appendBound(append(p.appendSeries(text, "deletion", event), `,"start":`...), event.Times.Min)
+		text = p.appendBound(append(p.appendSeries(text, event), `,"start":`...), event.Times.Min)
 		text = p.appendBound(append(text, `,"end":`...), min(event.Times.Max, math.MaxInt64-1)+1)
 	case changepage.EventFloors:
-		text = p.appendBound(append(text, `{"type":"floor","readings":`...), event.ReadingsFloor)
+		text = p.appendBound(append(text, `,"readings":`...), event.ReadingsFloor)
 		text = p.appendBound(append(text, `,"rollups":`...), event.RollupsFloor)
 	case changepage.EventCursor:
-		text = AppendJSONString(append(text, `{"type":"cursor","cursor":`...), event.Text)
+		text = AppendJSONString(append(text, `,"cursor":`...), event.Text)
 	case changepage.EventError:
-		text = AppendJSONString(append(text, `{"type":"error","message":`...), event.Text)
+		text = AppendJSONString(append(text, `,"message":`...), event.Text)
 	}
 	text = append(text, "}\n"...)
 	if p.text = text; len(text) >= changePieceBytes {
@@ -76,11 +88,11 @@ func (p *ChangePrinter) printEvent(event *changepage.Event) error {
 	return nil
 }
 
-func (p *ChangePrinter) appendSeries(dst []byte, eventType string, event *changepage.Event) []byte {
+func (p *ChangePrinter) appendSeries(dst []byte, event *changepage.Event) []byte {
 	if !bytes.Equal(p.key, event.Key) {
 		p.key, p.keyText = append(p.key[:0], event.Key...), p.labels.printKey(event.Key)
 	}
-	dst = append(append(append(dst, `{"type":"`...), eventType...), `","labels":{"`+row.FieldLabel+`":`...)
+	dst = append(dst, `,"labels":{"`+row.FieldLabel+`":`...)
 	return append(append(AppendJSONString(dst, event.Name), p.keyText...), '}')
 }
 
@@ -95,13 +107,17 @@ func (p *ChangePrinter) appendTimestamps(dst []byte, timestamps []int64) []byte 
 	return append(dst, ']')
 }
 
-// appendBound rounds up, so that a timestamp that is a multiple of the precision stays on its side of the bound.
 func (p *ChangePrinter) appendBound(dst []byte, timestamp int64) []byte {
-	scaled := timestamp / p.table.Precision
-	if timestamp%p.table.Precision > 0 {
+	return strconv.AppendInt(dst, p.table.scaleBound(timestamp), 10)
+}
+
+// scaleBound is scaleTimestamp for an edge of a range. It rounds up, so that a multiple of the precision stays on its side.
+func (t *Table) scaleBound(timestamp int64) int64 {
+	scaled := timestamp / t.Precision
+	if timestamp%t.Precision > 0 {
 		scaled++
 	}
-	return strconv.AppendInt(dst, scaled, 10)
+	return scaled
 }
 
 func appendJSONValue(dst []byte, value *row.Value) []byte {
