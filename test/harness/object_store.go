@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log"
@@ -51,7 +52,9 @@ func StartS3Server(t *testing.T, cluster *Cluster, bucket string) *minio.Client 
 		_, port, _ := net.SplitHostPort(cluster.AllocateAddress())
 		arguments = append(arguments, "-"+flag+"="+port)
 	}
-	command := exec.CommandContext(t.Context(), "weed", arguments...)
+	// The test's context ends before its cleanups, and that of a failed test still reads tiered data.
+	ctx, stop := context.WithCancel(context.WithoutCancel(t.Context()))
+	command := exec.CommandContext(ctx, "weed", arguments...)
 	command.Dir = directory
 	command.Stderr = t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -63,11 +66,14 @@ func StartS3Server(t *testing.T, cluster *Cluster, bucket string) *minio.Client 
 		defer runtime.UnlockOSThread()
 		defer close(exited)
 		started <- command.Start()
-		if err := command.Wait(); t.Context().Err() == nil {
+		if err := command.Wait(); ctx.Err() == nil {
 			t.Errorf("the S3 server has exited: %v", err)
 		}
 	}()
-	t.Cleanup(func() { <-exited }) // The end of the test's context kills it.
+	t.Cleanup(func() {
+		stop()
+		<-exited
+	})
 	if err := <-started; err != nil {
 		t.Fatal(err)
 	}
