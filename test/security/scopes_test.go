@@ -282,6 +282,9 @@ func checkWritesOutsideTheScope(t *testing.T, options harness.Options) {
 	if text := f.requireAnswer(http.StatusForbidden, farmToken, "POST /write", other, "User-Agent", "Telegraf/1.39"); json.Valid([]byte(text)) {
 		t.Fatalf("Telegraf gets %s, expected plain text, on which it keeps its batch", text)
 	}
+	// A turbine may get a source with its own farm, and move within a scope.
+	f.requireAnswer(http.StatusNoContent, f.createScopedToken(`{_bucket="vibration"}`), "POST /write?db=vibration", other)
+	f.requireAnswer(http.StatusNoContent, f.createScopedToken(`{farm=~"f2|f3"}`), "POST /write", "turbine,farm=f3,turbine=t2 power=1 1")
 	writer = f.openClient(f.Nodes[1].URL, fieldToken)
 	for value := range 3 {
 		if err := writeWithClient(t, writer, float64(70+value), "f1/t1/power", "f1/new/power"); err != nil {

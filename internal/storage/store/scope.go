@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -22,13 +21,14 @@ func (s *Store) CheckScope(header row.BatchHeader, rows []byte, scopeKey string)
 	if permitted == nil {
 		return err
 	}
-	names := s.catalog.Load()
+	names, layout := s.catalog.Load(), s.shared.options.Layout
+	farms := farmCheck{names: names, permitted: permitted, shardKey: layout.ShardKey, farmKey: scope.FindFarmKey(layout)}
 	for len(rows) > 0 && err == nil {
 		var encoded row.Row
 		encoded, rows = row.NextRow(rows)
 		if encoded.Named() {
 			key, _ := encoded.Names()
-			err = s.checkFarm(names, key, permitted)
+			err = farms.checkSource(key)
 		} else if header.Untrusted && !containsRow(permitted, names, encoded) {
 			err = ErrStaleIDs
 		}
@@ -50,27 +50,50 @@ func containsRow(permitted *scope.Scope, names *catalog.Catalog, numbered row.Ro
 	return true
 }
 
-// checkFarm accepts a source key if its turbine has no farm yet, has that of the key, or has one that the writer may write.
-func (s *Store) checkFarm(names *catalog.Catalog, key []byte, permitted *scope.Scope) error {
-	layout := s.shared.options.Layout
-	farmKey := scope.FindFarmKey(layout)
-	turbine, farm := row.FindLabel(key, layout.ShardKey), row.FindLabel(key, farmKey)
-	if _, isDefined := names.LookupSource(key); isDefined && len(names.Dropped()) == 0 || len(turbine) == 0 || len(farm) == 0 {
+// farmCheck examines the named rows of one batch. It searches the catalog once per turbine.
+type farmCheck struct {
+	names             *catalog.Catalog
+	permitted         *scope.Scope
+	shardKey, farmKey string
+	// farmsByTurbine holds the farms that a turbine may have. An empty set permits any.
+	farmsByTurbine map[string]map[string]bool
+}
+
+// checkSource accepts a source key if its turbine has no farm yet, has that of the key, or has one that the writer may write.
+func (c *farmCheck) checkSource(key []byte) error {
+	turbine, farm := row.FindLabel(key, c.shardKey), row.FindLabel(key, c.farmKey)
+	if len(turbine) == 0 || len(farm) == 0 {
 		return nil
 	}
-	isRefused := false
-	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, layout.ShardKey, string(turbine))}
-	names.Select([][]*labels.Matcher{selector}, func(selection catalog.Selection) bool {
-		otherKey := names.SourceKey(selection.Source)
-		otherFarm := row.FindLabel(otherKey, farmKey)
-		if len(otherFarm) == 0 {
-			return true
+	farms, isKnown := c.farmsByTurbine[string(turbine)]
+	if !isKnown {
+		if c.farmsByTurbine == nil {
+			c.farmsByTurbine = map[string]map[string]bool{}
 		}
-		isRefused = !bytes.Equal(otherFarm, farm) && !permitted.OverlapsSource(otherKey)
-		return isRefused
-	})
-	if isRefused {
-		return fmt.Errorf("%s %.64q belongs to another %s than %.64q: %w", layout.ShardKey, turbine, farmKey, farm, ErrOtherFarm)
+		farms = c.listPermittedFarms(string(turbine))
+		c.farmsByTurbine[string(turbine)] = farms
+	}
+	if len(farms) > 0 && !farms[string(farm)] {
+		return fmt.Errorf("%s %.64q belongs to another %s than %.64q: %w", c.shardKey, turbine, c.farmKey, farm, ErrOtherFarm)
 	}
 	return nil
+}
+
+func (c *farmCheck) listPermittedFarms(turbine string) (farms map[string]bool) {
+	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, c.shardKey, turbine)}
+	c.names.Select([][]*labels.Matcher{selector}, func(selection catalog.Selection) bool {
+		key := c.names.SourceKey(selection.Source)
+		switch farm := row.FindLabel(key, c.farmKey); {
+		case len(farm) == 0:
+		case c.permitted.OverlapsSource(key):
+			farms = nil
+			return false
+		case farms == nil:
+			farms = map[string]bool{string(farm): true}
+		default:
+			farms[string(farm)] = true
+		}
+		return true
+	})
+	return farms
 }
