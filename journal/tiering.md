@@ -47,6 +47,19 @@ Within one epoch nothing is rebuilt, because a rollback and a copy look alike, a
 
 With a grace period of 30 s, each run of `TestRandomFaults` with tiering deletes 18 to 31 objects. It deleted none before.
 
+## Backup and restore
+
+A backup adds each segment's stub and the derived rollups, 6% more. A restore installs those, and copies the objects under the new cluster's ID.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Do restored stubs name the backup's files? | No, copies | The cluster would serve sooner, but `--keep` could remove its only copy |
+| How do the copies enter the list? | The leader logs them, as it does for the stubs that a forced recovery leaves unlisted | Rewriting the listings in all footers: a stub that is fetched again takes its footer from the object, which has the old ones |
+| Where are the new term and membership? | In the listing | Only in the stub, for the same reason. The object cannot change without passing through a node |
+| Who copies? | Each founder starts at another third, and skips what exists | One founder: the others would wait for a node that may be down |
+
+In `TestBackupAndRestoreLeaveHistoryInTheObjectStore`, 2.1 MB of history cost 0.20 MB of transfers to back up. Three nodes restore it and answer daily aggregates after 0.45 MB, while 30% of the requests are throttled. Each of them had to download all of it before.
+
 ## Measurements
 
 One node, one shard of 16 turbines at full rate for a day: 197 million readings, 137 MiB in 8 objects (`--scale-down 16`). SeaweedFS behind a proxy that adds 30 ms, a restart before each query, three runs each, on a busy machine.

@@ -6,12 +6,29 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/tiering"
 	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/sys/objectstore"
 )
 
 type restoreCommand struct {
 	backupSelectionFlags
 	serverCommand
+	Tiering           string `group:"Tiering" placeholder:"URL" help:"Turn tiering on with this s3://BUCKET/PREFIX or file:///PATH, and copy the backup's tiered segments there instead of to the nodes' disks."`
+	TieringEncryption string `group:"Tiering" placeholder:"METHOD" help:"Server-side encryption of those objects: AES256 or aws:kms (default: the bucket's)."`
+	TieringKMSKeyID   string `name:"tiering-kms-key-id" group:"Tiering" placeholder:"ID" help:"Key for --tiering-encryption aws:kms (default: the account's)."`
+}
+
+func (c *restoreCommand) parseTiering() (settings tiering.Settings, err error) {
+	encryption := objectstore.Encryption{Method: c.TieringEncryption, KMSKeyID: c.TieringKMSKeyID}
+	if c.Tiering == "" && encryption == (objectstore.Encryption{}) {
+		return settings, nil
+	}
+	location, err := objectstore.ParseLocation(c.Tiering, encryption)
+	if err != nil {
+		return settings, fmt.Errorf("--tiering: %w", err)
+	}
+	return tiering.Settings{URL: location, After: tiering.DefaultAfter, Grace: tiering.DefaultGrace, Encryption: encryption}, nil
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -38,5 +55,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	}
 	c.LocalityKey = &manifest.LocalityKey
 	c.restore = &node.Restore{Directory: directory, Manifest: manifest, Location: c.formatLocation()}
+	if c.restore.Tiering, err = c.parseTiering(); err != nil {
+		return err
+	}
 	return c.serverCommand.Run(ctx)
 }

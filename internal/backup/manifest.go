@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -57,7 +58,7 @@ func (h *Hash) UnmarshalText(text []byte) error {
 }
 
 // Segment describes the file that covers the log indexes [First, Last]. If First is 0, it is instead a file of
-// final rollups, computed at the index Last.
+// rollups, computed at the index Last.
 type Segment struct {
 	First        topology.LogIndex `json:"first"`
 	Last         topology.LogIndex `json:"last"`
@@ -65,12 +66,16 @@ type Segment struct {
 	Hash         Hash              `json:"hash"`
 	FlushSeconds int64             `json:"flush_seconds"`
 	Days         row.TimeRange     `json:"days,omitzero"` // Of rollups.
+	// IsDerived marks a file of Shard.DerivedRollups.
+	IsDerived bool `json:"derived,omitempty"`
+	// Object is zero, unless the file is the stub of the segment with that hash.
+	Object Hash `json:"object,omitzero"`
 	// Copy selects another name for the file, because a delayed removal may reach those with lower numbers.
 	Copy int `json:"copy,omitempty"`
 }
 
 // Shard is the state of one shard after a prefix of its log.
-// Invariant: Segments ascend by First, so rollups precede the others, which cover the log from index 1 without a gap.
+// Invariant: Segments ascend by First, so rollups precede the others, which cover the log from index 1 without a gap. Stubs follow them.
 type Shard struct {
 	Floors         store.Floors            `json:"floors"`
 	DirectoryEpoch sharding.DirectoryEpoch `json:"directory_epoch,omitempty"`
@@ -79,8 +84,10 @@ type Shard struct {
 	// KeptShardEpoch is the shard's epoch, unless its forced recovery may have lost a rebuild. No manifest has it set.
 	KeptShardEpoch *uint32 `json:"kept_shard_epoch,omitempty"`
 	// ShardCount is the one that the shard has logged, or 0.
-	ShardCount int       `json:"shard_count,omitempty"`
-	Segments   []Segment `json:"segments"`
+	ShardCount int `json:"shard_count,omitempty"`
+	// DerivedRollups is an encoded store.RollupCopy, for a shard with stubs.
+	DerivedRollups []byte    `json:"derived_rollups,omitempty"`
+	Segments       []Segment `json:"segments"`
 }
 
 func (s Shard) validate() error {
@@ -98,6 +105,14 @@ func (s Shard) validate() error {
 		coveredIndex = max(coveredIndex, listed.Last)
 	}
 	return nil
+}
+
+func (s Shard) findFile(hash Hash) (Segment, error) {
+	index := slices.IndexFunc(s.Segments, func(listed Segment) bool { return listed.Hash == hash })
+	if index < 0 {
+		return Segment{}, fmt.Errorf("%w: the manifest lacks the file %v", store.ErrCorruption, hash)
+	}
+	return s.Segments[index], nil
 }
 
 // Manifest describes one backup.

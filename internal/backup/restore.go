@@ -26,6 +26,8 @@ type Target struct {
 	Directory string
 	Founders  []topology.NodeID
 	Disk      *diskspace.Allocator // See store.SharedOptions.
+	// Tiering is nil if the store gets tiered segments whole.
+	Tiering *Tiering
 }
 
 // Restore fills the store of each target. Every founder gets the same files: the backup's segments with the
@@ -45,23 +47,75 @@ func (d Directory) Restore(ctx context.Context, manifest *Manifest, targets map[
 			return err
 		}
 		defer restored.Close()
-		for _, listed := range manifest.Shards[shard].Segments {
-			if listed.First == 0 {
-				if err := d.installRollups(ctx, restored, shard, listed); err != nil {
-					return err
-				}
-				continue
-			}
-			if listed.Last <= restored.Durable().Index {
-				continue
-			}
-			last := store.Position{Index: listed.Last, Term: restoredTerm, Membership: membership.Append(nil)}
-			if err := d.installSegment(ctx, restored, shard, listed, last); err != nil {
-				return err
-			}
+		restore := shardRestore{Directory: d, Target: target, shard: shard, listing: manifest.Shards[shard], store: restored}
+		if err := restore.installFiles(ctx, membership); err != nil {
+			return err
 		}
-		return nil
+		if err := restore.installDerivedRollups(ctx); err != nil {
+			return fmt.Errorf("installing the derived rollups: %w", err)
+		}
+		return restore.storeObjects(ctx)
 	})
+}
+
+// shardRestore fills the store of one Target.
+type shardRestore struct {
+	Directory
+	Target  Target
+	shard   topology.ShardID
+	listing Shard
+	store   *store.Store
+}
+
+// installFiles installs the final rollups and the segments, or with tiering their stubs.
+func (r shardRestore) installFiles(ctx context.Context, membership consensus.Membership) error {
+	stubs := map[Hash]Segment{}
+	for _, listed := range r.listing.Segments {
+		if listed.Object != (Hash{}) && r.Target.Tiering != nil {
+			stubs[listed.Object] = listed
+		}
+	}
+	for _, listed := range r.listing.Segments {
+		var err error
+		switch stub, hasStub := stubs[listed.Hash]; {
+		case listed.IsDerived:
+		case listed.First == 0:
+			err = r.installRollups(ctx, listed)
+		case listed.Last <= r.store.Durable().Index:
+		case hasStub:
+			err = r.installSegment(ctx, stub, membership, r.Target.Tiering.locateObject(r.shard, listed.Hash))
+		default:
+			err = r.installSegment(ctx, listed, membership, "")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r shardRestore) installDerivedRollups(ctx context.Context) error {
+	if len(r.listing.DerivedRollups) == 0 {
+		return nil
+	}
+	copied, err := store.DecodeRollupCopy(r.listing.DerivedRollups)
+	if err != nil {
+		return err
+	}
+	var downloads []*store.Download
+	for _, descriptor := range copied.Files {
+		listed, err := r.listing.findFile(descriptor.Files[0].Hash)
+		if err != nil {
+			return err
+		}
+		download, err := downloadFile(r.store, descriptor, func(dst io.Writer) error { return r.readSegment(ctx, r.shard, listed, dst) })
+		if err != nil {
+			return err
+		}
+		defer download.Close()
+		downloads = append(downloads, download)
+	}
+	return r.store.InstallRollupCopy(copied, downloads)
 }
 
 // ReadDirections returns the declaration of directions in a backup. Each shard has it in its last segment.
@@ -96,14 +150,14 @@ func (d Directory) openSegment(shard topology.ShardID, listed Segment) *segment.
 }
 
 // installRollups installs a file of final rollups, unless an earlier attempt has reached the segments.
-func (d Directory) installRollups(ctx context.Context, restored *store.Store, shard topology.ShardID, listed Segment) error {
-	if restored.Durable().Index > 0 {
+func (r shardRestore) installRollups(ctx context.Context, listed Segment) error {
+	if r.store.Durable().Index > 0 {
 		return nil
 	}
 	descriptor := store.Descriptor{
 		Last: store.Position{Index: listed.Last}, Days: listed.Days, Files: []store.FileInfo{{Size: listed.SizeBytes}},
 	}
-	if err := installFile(restored, descriptor, func(dst io.Writer) error { return d.readSegment(ctx, shard, listed, dst) }); err != nil {
+	if err := installFile(r.store, descriptor, func(dst io.Writer) error { return r.readSegment(ctx, r.shard, listed, dst) }); err != nil {
 		return fmt.Errorf("installing the rollups %v: %w", listed.Hash, err)
 	}
 	return nil
@@ -111,32 +165,43 @@ func (d Directory) installRollups(ctx context.Context, restored *store.Store, sh
 
 // installFile installs the file whose contents write produces. write must verify them, since descriptor needs no hash.
 func installFile(restored *store.Store, descriptor store.Descriptor, write func(io.Writer) error) error {
-	download, err := restored.BeginDownload(descriptor)
+	download, err := downloadFile(restored, descriptor, write)
 	if err != nil {
 		return err
 	}
 	defer download.Close()
-	if err := write(writerFunc(download.Write)); err != nil {
-		return err
-	}
-	download.AdoptReceivedHash()
-	if err := download.Finish(); err != nil {
-		return err
-	}
 	return restored.Install(download, restored.Durable())
 }
 
-// installSegment installs a segment with the position last in its footer. It reads only the last pages of the file twice.
-func (d Directory) installSegment(ctx context.Context, restored *store.Store, shard topology.ShardID, listed Segment, last store.Position) error {
-	original := d.openSegment(shard, listed)
-	keptBytes, tail, err := original.ReplacePosition(last)
+// downloadFile is installFile without the install. The caller closes the result.
+func downloadFile(restored *store.Store, descriptor store.Descriptor, write func(io.Writer) error) (*store.Download, error) {
+	download, err := restored.BeginDownload(descriptor)
+	if err != nil {
+		return nil, err
+	}
+	if err = write(writerFunc(download.Write)); err == nil {
+		download.AdoptReceivedHash()
+		err = download.Finish()
+	}
+	if err != nil {
+		download.Close()
+		return nil, err
+	}
+	return download, nil
+}
+
+// installSegment installs a segment with the new cluster's position in its footer, or a stub that names objectURL. It reads only the last pages of the file twice.
+func (r shardRestore) installSegment(ctx context.Context, listed Segment, membership consensus.Membership, objectURL string) error {
+	last := store.Position{Index: listed.Last, Term: restoredTerm, Membership: membership.Append(nil)}
+	original := r.openSegment(r.shard, listed)
+	keptBytes, tail, err := original.ReplacePosition(last, objectURL)
 	original.Close()
 	if err != nil {
 		return err
 	}
 	writeChanged := func(dst io.Writer) error {
 		remainingBytes := keptBytes
-		err := d.readSegment(ctx, shard, listed, writerFunc(func(data []byte) error {
+		err := r.readSegment(ctx, r.shard, listed, writerFunc(func(data []byte) error {
 			count, err := dst.Write(data[:min(int64(len(data)), remainingBytes)])
 			remainingBytes -= int64(count)
 			return err
@@ -149,7 +214,7 @@ func (d Directory) installSegment(ctx context.Context, restored *store.Store, sh
 	descriptor := store.Descriptor{
 		First: listed.First, Last: last, FlushSeconds: listed.FlushSeconds, Files: []store.FileInfo{{Size: keptBytes + int64(len(tail))}},
 	}
-	if err := installFile(restored, descriptor, writeChanged); err != nil {
+	if err := installFile(r.store, descriptor, writeChanged); err != nil {
 		return fmt.Errorf("installing segment [%d, %d]: %w", listed.First, listed.Last, err)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -159,7 +160,14 @@ func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request 
 		snapshot.Release()
 		return err
 	}
-	pinned = append(pinned, snapshot.PinSegments(ctx)...)
+	// With stubs and derived rollups, a restore reads no object. Without the latter, it computes them again.
+	stubs := snapshot.PinStubs()
+	if len(stubs) > 0 {
+		if described, derived, err := snapshot.PinRollupCopy(); err == nil {
+			listing.DerivedRollups, pinned = described.Encode(nil), append(pinned, derived...)
+		}
+	}
+	pinned = slices.Concat(pinned, snapshot.PinSegments(ctx), stubs)
 	snapshot.Release()
 	isPresent := map[Hash]bool{}
 	for _, hash := range request.Present {
@@ -168,10 +176,14 @@ func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request 
 	for _, pin := range pinned {
 		defer pin.Release()
 		descriptor := pin.Descriptor()
-		listing.Segments = append(listing.Segments, Segment{
+		listed := Segment{
 			First: descriptor.First, Last: descriptor.Last.Index, SizeBytes: descriptor.Bytes(),
-			Hash: descriptor.Files[0].Hash, FlushSeconds: descriptor.FlushSeconds, Days: descriptor.Days,
-		})
+			Hash: descriptor.Files[0].Hash, FlushSeconds: descriptor.FlushSeconds, Days: descriptor.Days, IsDerived: descriptor.IsDerived,
+		}
+		if pin.Listing() != nil {
+			listed.Object = pin.Listing().Object.Hash
+		}
+		listing.Segments = append(listing.Segments, listed)
 	}
 	for index, listed := range listing.Segments { // After the first byte, an error can only abort the stream.
 		if err := pinned[index].CheckDamage(); err != nil && !isPresent[listed.Hash] {
@@ -195,6 +207,7 @@ func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request 
 				return err
 			}
 		}
+		isPresent[listed.Hash] = true
 		pinned[index].Release()
 	}
 	return archive.Close()

@@ -6,9 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/s3"
 )
@@ -18,6 +24,8 @@ const (
 	maxUploadCount    = 4
 	uploadBytes       = s3.UploadBytes + 2*chunkBytes
 	heartbeatInterval = 5 * time.Second
+	// maxCopyCount bounds the objects of one shard that a server copies at once.
+	maxCopyCount = 8
 )
 
 // Upload asks a shard's leader to copy the shard to a bucket itself.
@@ -80,7 +88,52 @@ func (s *Source) uploadLocalShard(ctx context.Context, receiver *shardReceiver, 
 		}()
 		return reader, nil
 	}
+	if err := receiver.copyObjects(ctx, s.engine, bucket); err != nil {
+		slog.Info("the backup passes tiered objects through this node, because its server does not copy them", "shard", receiver.shard, "error", err)
+	}
 	return receiver.receiveShard(ctx)
+}
+
+// copyObjects makes the bucket's server copy the shard's tiered objects that the backup lacks. They then count as present files.
+func (r *shardReceiver) copyObjects(ctx context.Context, engine Engine, bucket *s3.FS) error {
+	result := engine.Read(ctx, []topology.ShardID{r.shard}, false)[0]
+	if result.Err != nil {
+		return nil // The stream reports it.
+	}
+	var listings []*segment.Listing
+	for _, stub := range result.Snapshot.PinStubs() {
+		listings = append(listings, stub.Listing())
+		stub.Release()
+	}
+	result.Snapshot.Release()
+	if len(listings) == 0 {
+		return nil
+	}
+	announced, err := r.readAnnouncedFiles()
+	if err != nil {
+		return err
+	}
+	present, err := r.listSegments(r.shard, announced)
+	if err != nil {
+		return err
+	}
+	var copiedBytes atomic.Int64
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(maxCopyCount)
+	for _, listing := range slices.DeleteFunc(listings, func(listing *segment.Listing) bool { return present[listing.Object.Hash] }) {
+		file := segmentFile{Shard: r.shard, Hash: listing.Object.Hash}
+		file.Copy = announced.findCopy(file)
+		copies.Go(func() error {
+			err := bucket.WithContext(ctx).Copy(r.locateFile(file), listing.ObjectURL())
+			if err == nil {
+				copiedBytes.Add(listing.Object.Size)
+			}
+			return err
+		})
+	}
+	err = copies.Wait()
+	r.copiedBytes += copiedBytes.Load()
+	return err
 }
 
 // readUploadResult returns the listing of a shard whose files its leader has put in the bucket.

@@ -89,6 +89,7 @@ type Node struct {
 
 	config    Config
 	disk      *diskspace.Allocator
+	objects   *objectstore.Client
 	transport *transport.Transport
 	witness   *wal.FileWitness
 	closers   []io.Closer
@@ -126,6 +127,7 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.closers = append(n.closers, n.transport)
+	n.objects = objectstore.NewClient(config.ObjectStore, config.Memory, n.Registry)
 	origin := config.Restore.describeOrigin()
 	n.Agent, err = metadata.NewAgent(metadata.Config{
 		Self: self, Seeds: config.Seeds, HealDelay: config.HealDelay,
@@ -167,6 +169,9 @@ func describeSelf(config Config) (self clustermap.Node, err error) {
 
 // Start waits until the node is a member of a cluster, and opens its replicas.
 func (n *Node) Start(ctx context.Context) error {
+	if err := n.probeRestoreTiering(ctx); err != nil {
+		return err
+	}
 	if err := n.Agent.Member.Bootstrap(ctx); err != nil {
 		return err
 	}
@@ -187,9 +192,8 @@ func (n *Node) Start(ctx context.Context) error {
 	if clusterMap.RestoredBackup != "" {
 		restoredClusterID = clusterMap.ClusterID
 	}
-	objects := objectstore.NewClient(config.ObjectStore, config.Memory, n.Registry)
 	n.Engine, err = engine.Start(engine.Config{
-		ClusterID: clusterMap.ClusterID, Objects: objects,
+		ClusterID: clusterMap.ClusterID, Objects: n.objects,
 		ReadPlacement: n.Agent.Syncer.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
 		Node: id, Disk: n.disk, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.Member.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm, PendingShards: clusterMap.ListPendingShards(),
@@ -239,7 +243,7 @@ func (n *Node) Start(ctx context.Context) error {
 	})
 	n.Agent.AttachRetention(n.Retention.GetProblem)
 	n.Tiering = tiering.NewService(tiering.Config{
-		Cluster: n.Agent.Records(), Engine: n.Engine, Objects: objects, Endpoint: n.Agent.Local.Endpoint, Format: n.Agent.Format(),
+		Cluster: n.Agent.Records(), Engine: n.Engine, Objects: n.objects, Endpoint: n.Agent.Local.Endpoint, Format: n.Agent.Format(),
 		Registerer: n.Registry, Logger: config.Logger,
 	})
 	n.Agent.AttachTiering(n.Tiering.GetFailure)

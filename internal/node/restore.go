@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/membership"
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
+	"github.com/juniper-grid/sensorlog/internal/cluster/tiering"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
@@ -38,6 +40,8 @@ type Restore struct {
 	Manifest  *backup.Manifest
 	// Location identifies Directory.
 	Location string
+	// Tiering has an empty URL unless the tiered segments stay in an object store.
+	Tiering tiering.Settings
 
 	releasePin func() error
 }
@@ -137,7 +141,52 @@ func (n *Node) completeOrigin(origin membership.Origin) error {
 		return fmt.Errorf("backup %s: %w", restore.Manifest.Name, err)
 	}
 	origin.Records[retention.RecordKey] = retention.EncodeRestoredSettings(restore.Manifest.Floors(), directions)
+	if restore.Tiering.URL != "" {
+		if err := tiering.AddSettings(origin.Records, restore.Tiering); err != nil {
+			return err
+		}
+	}
 	return n.offerAdminToken(origin)
+}
+
+// describeTiering returns nil unless the restore uses an object store. Before the node has a cluster, the result names none.
+func (n *Node) describeTiering() *backup.Tiering {
+	if n.config.Restore == nil || n.config.Restore.Tiering.URL == "" {
+		return nil
+	}
+	settings := n.config.Restore.Tiering
+	return &backup.Tiering{Objects: n.objects.WithEncryption(settings.Encryption), Location: settings.URL, RetryDelay: time.Second}
+}
+
+// probeRestoreTiering keeps a location that this node cannot use out of a new cluster's settings.
+func (n *Node) probeRestoreTiering(ctx context.Context) error {
+	target := n.describeTiering()
+	if target == nil || n.Agent.Map() != nil {
+		return nil
+	}
+	if err := target.Retry(ctx, func() error { return tiering.ProbeLocation(ctx, target.Objects, target.Location) }); err != nil {
+		return fmt.Errorf("--tiering %s: %w", target.Location, err)
+	}
+	return nil
+}
+
+// prepareRestoreTiering returns backup.Target.Tiering, which all founders of a shard must agree on.
+func (n *Node) prepareRestoreTiering(ctx context.Context) (*backup.Tiering, error) {
+	clusterMap, own := n.Agent.Map(), n.config.Restore.Tiering
+	settings, err := tiering.ReadSettings(clusterMap.Records)
+	if err != nil {
+		return nil, err
+	}
+	if settings.URL != own.URL || settings.Encryption != own.Encryption {
+		return nil, fmt.Errorf("--tiering is %q with the encryption %v, and the cluster has %q with %v; give every node the same flags",
+			own.URL, own.Encryption, settings.URL, settings.Encryption)
+	}
+	target := n.describeTiering()
+	if target == nil {
+		return nil, nil
+	}
+	target.ClusterID, target.Node = clusterMap.ClusterID, n.Agent.NodeID()
+	return target, target.Retry(ctx, func() error { return tiering.PutMarker(ctx, target.Objects, target.Location, target.ClusterID) })
 }
 
 // offerAdminToken keeps a cluster without TLS from being open if the backed-up one was not. Restoring the old
@@ -204,6 +253,16 @@ func (n *Node) completeRestore(ctx context.Context) error {
 		clear(targets)
 		n.config.Logger.Warn("this is not the data directory with which the cluster was created, so it gets its replicas from its peers, not from the backup; " +
 			"if the restore never finished and shards stay unavailable, empty the data directories of all nodes and restore again")
+	}
+	if len(targets) > 0 {
+		objects, err := n.prepareRestoreTiering(ctx)
+		if err != nil {
+			return err
+		}
+		for shard, target := range targets {
+			target.Tiering = objects
+			targets[shard] = target
+		}
 	}
 	if err := n.reportAdminToken(); err != nil {
 		return err

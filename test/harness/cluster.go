@@ -23,6 +23,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -210,10 +211,15 @@ func (c *Cluster) KillAll() {
 // Run executes a client command such as "status" against the node, and returns
 // its stdout. The error includes its stderr. The commands of a cluster share a cache directory, which is not the user's.
 func (n *Node) Run(arguments ...string) (string, error) {
+	return n.RunWithEnvironment(nil, arguments...)
+}
+
+// RunWithEnvironment is Run with further variables, as NAME=value.
+func (n *Node) RunWithEnvironment(environment []string, arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, n.cluster.binary, arguments...)
-	command.Env = append(os.Environ(), "SENSORLOG_URL="+n.URL, "XDG_CACHE_HOME="+filepath.Join(n.cluster.directory, "cache"))
+	command.Env = append(slices.Concat(os.Environ(), environment), "SENSORLOG_URL="+n.URL, "XDG_CACHE_HOME="+filepath.Join(n.cluster.directory, "cache"))
 	if c := n.cluster; c.options.TLS {
 		command.Env = append(command.Env, "SENSORLOG_CA_FILE="+filepath.Join(c.tlsDirectory, "ca.pem"), "SENSORLOG_TOKEN="+c.Credentials.Token)
 	}

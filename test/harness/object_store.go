@@ -110,7 +110,7 @@ type ObjectStore struct {
 	target atomic.Pointer[url.URL]
 	faults atomic.Pointer[ObjectFaults]
 
-	deletedSegmentCount atomic.Int64
+	deletedSegmentCount, transferredBytes atomic.Int64
 }
 
 // NewObjectStore starts the proxy, so that the options of a cluster can name it. Start then adds the server.
@@ -127,6 +127,9 @@ func NewObjectStore(t *testing.T) *ObjectStore {
 			request.URL.RawQuery == "" && strings.HasSuffix(request.URL.Path, ".segment") {
 			s.deletedSegmentCount.Add(1)
 		}
+		if response.Request.Method != http.MethodHead {
+			s.transferredBytes.Add(max(0, response.Request.ContentLength) + max(0, response.ContentLength))
+		}
 		return nil
 	}
 	s.proxy = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { s.serve(forwarder, response, request) }))
@@ -141,7 +144,7 @@ func NewObjectStore(t *testing.T) *ObjectStore {
 // Environment returns the variables with which a node reaches the proxy, and no other server.
 func (s *ObjectStore) Environment() []string {
 	return []string{
-		"SENSORLOG_TIERING_S3_ENDPOINT=" + s.proxy.URL, "AWS_ACCESS_KEY_ID=" + S3AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + S3SecretAccessKey, "AWS_SESSION_TOKEN=",
+		"SENSORLOG_S3_ENDPOINT=" + s.proxy.URL, "AWS_ACCESS_KEY_ID=" + S3AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + S3SecretAccessKey, "AWS_SESSION_TOKEN=",
 	}
 }
 
@@ -159,6 +162,9 @@ func (s *ObjectStore) Start(t *testing.T, cluster *Cluster) {
 
 // CountDeletedSegments returns the number of successful requests that deleted the object of a segment.
 func (s *ObjectStore) CountDeletedSegments() int64 { return s.deletedSegmentCount.Load() }
+
+// CountTransferredBytes returns the size of the bodies of all requests and responses so far.
+func (s *ObjectStore) CountTransferredBytes() int64 { return s.transferredBytes.Load() }
 
 // SetFaults applies to later requests, and ends the stalled ones.
 func (s *ObjectStore) SetFaults(faults ObjectFaults) { s.faults.Store(&faults) }

@@ -166,7 +166,7 @@ func TestTieringToBucket(t *testing.T) {
 	expectedDigests = readDigests(t, node)
 	backupDirectory := t.TempDir()
 	requireOutput(t, node, "000001-", "backup", backupDirectory)
-	removed := removeObjects(t, objects)
+	removed := removeObjects(t, objects, "")
 	cluster.KillAll()
 	cluster.StartStoppedNodes()
 	waitForOutput(cluster, node, "missing or damaged objects", "status") // No query has asked for them.
@@ -192,10 +192,10 @@ func TestTieringToBucket(t *testing.T) {
 	}
 }
 
-// removeObjects removes every segment from the bucket, and returns them by key.
-func removeObjects(t *testing.T, objects *harness.ObjectStore) map[string][]byte {
+// removeObjects removes every segment under prefix from the bucket, and returns them by key.
+func removeObjects(t *testing.T, objects *harness.ObjectStore, prefix string) map[string][]byte {
 	removed := map[string][]byte{}
-	for listed := range objects.Client.ListObjectsIter(t.Context(), harness.TieringBucket, minio.ListObjectsOptions{Recursive: true}) {
+	for listed := range objects.Client.ListObjectsIter(t.Context(), harness.TieringBucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		if !strings.HasSuffix(listed.Key, ".segment") {
 			continue
 		}

@@ -61,15 +61,17 @@ func (b *backups) startBackup() {
 	})
 }
 
-// verifyRestores must precede the end of the recorded workload.
-func (b *backups) verifyRestores() {
+// verifyRestores must precede the end of the recorded workload. With hasTiering, the last backup is restored to stubs and objects.
+func (b *backups) verifyRestores(hasTiering bool) {
 	b.running.Wait()
-	for _, current := range b.taken {
+	for index, current := range b.taken {
 		requireNoError(b.t, current.err)
 		b.t.Logf("backup %s was taken during %v", current.name, current.interval)
-		restored := harness.Start(b.t, harness.Options{
-			Nodes: 1, Shards: newCompactingOptions().Shards, Backup: b.directory, Flags: []string{"--backup", current.name},
-		})
+		flags := []string{"--backup", current.name}
+		if hasTiering && index == len(b.taken)-1 {
+			flags = append(flags, "--tiering", "file://"+b.t.TempDir())
+		}
+		restored := harness.Start(b.t, harness.Options{Nodes: 1, Shards: newCompactingOptions().Shards, Backup: b.directory, Flags: flags})
 		reader := client
 		if b.cluster.Credentials.Token != "" { // The restored cluster then requires tokens too.
 			secret, err := os.ReadFile(filepath.Join(restored.Nodes[0].DataDirectory, "admin-token"))

@@ -342,7 +342,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 		requireTieredData(t, cluster, objects)
 	}
 	requireAddedShardsUsed()
-	backups.verifyRestores()
+	backups.verifyRestores(objects != nil)
 	finishDashboards(t, cluster, s.dashboards)
 	s.finishAndVerify()
 	if !hasChurn {

@@ -103,7 +103,7 @@ func testUpgrade(t *testing.T, previousBinary string) {
 			waitForStatusText(cluster, cluster.Nodes[0], fmt.Sprintf("Format version %d", topology.NewestFormat))
 			waitForIncrease(cluster, cluster.Nodes[0], compactionBytesMetric, 10e6)
 			backups.startBackup()
-			backups.verifyRestores()
+			backups.verifyRestores(false)
 			finishDashboards(t, cluster, dashboards)
 			w.finishAndVerify()
 		})

@@ -89,25 +89,43 @@ func (s *Service) probeNodes(ctx context.Context, settings Settings) error {
 	if err != nil {
 		return err
 	}
-	return putName(localCtx, objects, storetiering.LocateMarker(settings.URL, s.config.Cluster.Map().ClusterID))
+	return PutMarker(localCtx, objects, settings.URL, s.config.Cluster.Map().ClusterID)
+}
+
+// PutMarker stores the object without which no node of the cluster uploads to location.
+func PutMarker(ctx context.Context, objects objectstore.Store, location, clusterID string) error {
+	return putName(ctx, objects, storetiering.LocateMarker(location, clusterID))
+}
+
+// ProbeLocation checks every kind of request for a node that has no cluster yet.
+func ProbeLocation(ctx context.Context, objects objectstore.Store, location string) error {
+	if err := probeStore(ctx, objects, location+"/probes"); err != nil {
+		return fmt.Errorf("this node %w", err)
+	}
+	return nil
 }
 
 func (s *Service) handleProbe(ctx context.Context, request probeRequest) (struct{}, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if err := probeStore(ctx, s.config.Objects.WithEncryption(request.Settings.Encryption), s.locateProbes(request.Settings), request.SharedURL); err != nil {
+	objects := s.config.Objects.WithEncryption(request.Settings.Encryption)
+	err := checkName(ctx, objects, request.SharedURL)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = fmt.Errorf("does not see what another node has written, so they do not share this storage: %w", err)
+	case err != nil:
+		err = fmt.Errorf("cannot read: %w", err)
+	default:
+		err = probeStore(ctx, objects, s.locateProbes(request.Settings))
+	}
+	if err != nil {
 		return struct{}{}, &rpc.RefusalError{Message: err.Error()}
 	}
 	return struct{}{}, nil
 }
 
 // probeStore performs every kind of request in directory. Its error continues a sentence about the node.
-func probeStore(ctx context.Context, objects objectstore.Store, directory, sharedURL string) error {
-	if err := checkName(ctx, objects, sharedURL); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("does not see what another node has written, so they do not share this storage: %w", err)
-	} else if err != nil {
-		return fmt.Errorf("cannot read: %w", err)
-	}
+func probeStore(ctx context.Context, objects objectstore.Store, directory string) error {
 	name := rand.Text()
 	url := directory + "/" + name
 	if err := putName(ctx, objects, url); err != nil {

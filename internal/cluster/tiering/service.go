@@ -24,8 +24,11 @@ import (
 // recordKey names the cluster map's record that holds the settings.
 const recordKey = "tiering"
 
-// DefaultGrace is how long an unused object stays, unless the operator states another period.
-const DefaultGrace = model.Duration(24 * time.Hour)
+// The Settings of a restored cluster. DefaultGrace also applies unless the operator states another period.
+const (
+	DefaultAfter = model.Duration(48 * time.Hour)
+	DefaultGrace = model.Duration(24 * time.Hour)
+)
 
 // Settings is the replicated record. Its URL is empty until tiering is turned on.
 type Settings struct {
@@ -79,13 +82,27 @@ func NewService(config Config) *Service {
 	return s
 }
 
-func (s *Service) applyRecord(clusterMap *clustermap.Map) {
-	var settings Settings
-	if record := clusterMap.Records[recordKey]; record != "" {
+// ReadSettings returns those in a cluster map's records.
+func ReadSettings(records map[string]string) (settings Settings, err error) {
+	if record := records[recordKey]; record != "" {
 		if err := json.Unmarshal([]byte(record), &settings); err != nil {
-			s.config.Logger.Error("this node uploads nothing, because it cannot parse the tiering record", "error", err)
-			settings = Settings{}
+			return Settings{}, fmt.Errorf("parsing the tiering record: %w", err)
 		}
+	}
+	return settings, nil
+}
+
+// AddSettings puts settings into the records of a new cluster.
+func AddSettings(records map[string]string, settings Settings) error {
+	record, err := json.Marshal(settings)
+	records[recordKey] = string(record)
+	return err
+}
+
+func (s *Service) applyRecord(clusterMap *clustermap.Map) {
+	settings, err := ReadSettings(clusterMap.Records)
+	if err != nil {
+		s.config.Logger.Error("this node uploads nothing", "error", err)
 	}
 	s.settings.Store(&settings)
 	s.config.Objects.SetEncryption(settings.Encryption)

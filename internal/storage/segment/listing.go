@@ -35,6 +35,8 @@ type Listing struct {
 	Object, StubBody Content
 	// RebuiltTimes is empty, unless the object replaces a lost one, from which it may differ at those times.
 	RebuiltTimes TimeSet
+	// Restored is nil, unless the object is a backup's file. It then replaces the term and the membership in the object's footer.
+	Restored *Position
 
 	// tailOffset is the offset in the object's payload from which the stub holds everything.
 	tailOffset int64
@@ -68,7 +70,11 @@ func (l *Listing) Append(dst []byte) []byte {
 	for _, content := range [...]Content{l.Object, l.StubBody} {
 		dst = append(binary.AppendUvarint(dst, uint64(content.Size)), content.Hash[:]...)
 	}
-	return l.RebuiltTimes.Append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(l.tailOffset)), uint64(l.tableOffset)))
+	dst = l.RebuiltTimes.Append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(l.tailOffset)), uint64(l.tableOffset)))
+	if dst = binary.AppendUvarint(dst, toFlag(l.Restored != nil)); l.Restored != nil {
+		dst = l.Restored.Append(dst)
+	}
+	return dst
 }
 
 // AppendListings appends the count and the encodings of listings.
@@ -100,7 +106,10 @@ func (p *Parser) Listing() *Listing {
 	}
 	listing.tailOffset, listing.tableOffset = p.Bounded(computePayloadSize(listing.Object.Size)), p.Bounded(listing.StubBody.Size)
 	listing.RebuiltTimes = p.TimeSet()
-	if listing.First == 0 || listing.First > listing.Last {
+	if p.Bounded(1) == 1 {
+		listing.Restored = new(p.Position())
+	}
+	if listing.First == 0 || listing.First > listing.Last || listing.Restored != nil && listing.Restored.Index != listing.Last {
 		p.fail()
 	}
 	return listing

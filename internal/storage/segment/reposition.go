@@ -8,7 +8,8 @@ import (
 
 // ReplacePosition computes the file whose footer has another term and membership at the same last index.
 // That file is the first keptBytes of f, followed by tail. Of f.Info it relies only on the log range.
-func (f *File) ReplacePosition(last Position) (keptBytes int64, tail []byte, err error) {
+// A stub then names objectURL, where the caller stores a copy of its object.
+func (f *File) ReplacePosition(last Position, objectURL string) (keptBytes int64, tail []byte, err error) {
 	if last.Index != f.Last.Index {
 		return 0, nil, fmt.Errorf("segment %s ends at index %d, not %d", f.path, f.Last.Index, last.Index)
 	}
@@ -23,6 +24,9 @@ func (f *File) ReplacePosition(last Position) (keptBytes int64, tail []byte, err
 		return 0, nil, err
 	}
 	info.Last = last
+	if info.IsStub() {
+		info.Listing.URL, info.Listing.Restored, info.Listing.RebuiltTimes = objectURL, &last, nil
+	}
 	keptBytes = page * pageBytes
 	for chunk := range slices.Chunk(appendFooter(payload, &info, version), pagePayloadBytes) {
 		tail = binary.LittleEndian.AppendUint32(append(tail, chunk...), computeChecksum(chunk, computeSalt(f.First, last.Index), page))

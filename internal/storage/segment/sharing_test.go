@@ -26,7 +26,7 @@ func TestSharedTimestampsRoundTripAndSaveSpace(t *testing.T) {
 	// Only a file that uses a reference has version 2, and a new position keeps the version.
 	for expectedVersion, original := range map[uint32][]byte{formatVersion: plain, sharingFormatVersion: encoded} {
 		file := requireContents(t, original, expected)
-		keptBytes, tail, err := file.ReplacePosition(testHeader.Last)
+		keptBytes, tail, err := file.ReplacePosition(testHeader.Last, "")
 		requireNoError(t, err)
 		if _, version, err := file.readFooter(); err != nil || version != expectedVersion || !bytes.Equal(original[keptBytes:], tail) {
 			t.Fatalf("version is %d with error %v, expected %d and an unchanged footer", version, err, expectedVersion)

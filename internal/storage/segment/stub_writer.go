@@ -141,14 +141,8 @@ func (b *StubBody) Write(dst io.Writer, listing *Listing) error {
 	dst = io.MultiWriter(dst, hasher)
 	var buffer readBuffer
 	for _, copied := range slices.Concat([]stubCopy{{Extent: b.tail}}, b.table.copies) {
-		for offset := copied.Offset; offset < copied.end(); offset += stubCopyBytes {
-			data, err := buffer.read(b.file, Extent{Offset: offset, Length: min(stubCopyBytes, copied.end()-offset)})
-			if err == nil {
-				_, err = dst.Write(data)
-			}
-			if err != nil {
-				return err
-			}
+		if err := buffer.copyExtent(dst, b.file, copied.Extent); err != nil {
+			return err
 		}
 	}
 	if _, err := dst.Write(slices.Concat(b.lastReadings, b.encodedTable)); err != nil {
@@ -156,6 +150,25 @@ func (b *StubBody) Write(dst io.Writer, listing *Listing) error {
 	}
 	listing.StubBody = Content{Size: b.SizeBytes(), Hash: hasher.Sum128().Bytes()}
 	listing.tailOffset, listing.tableOffset = b.tail.Offset, b.SizeBytes()-int64(len(b.encodedTable))
+	return nil
+}
+
+// CopyStubBody writes the body of a stub to dst.
+func (f *File) CopyStubBody(dst io.Writer) error {
+	buffer := readBuffer{isPhysical: true}
+	return buffer.copyExtent(dst, f, Extent{Length: f.Listing.StubBody.Size})
+}
+
+func (b *readBuffer) copyExtent(dst io.Writer, file *File, extent Extent) error {
+	for offset := extent.Offset; offset < extent.end(); offset += stubCopyBytes {
+		data, err := b.read(file, Extent{Offset: offset, Length: min(stubCopyBytes, extent.end()-offset)})
+		if err == nil {
+			_, err = dst.Write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -167,6 +180,9 @@ func (c *Cache) FetchStub(ctx context.Context, file vfs.File, listing *Listing) 
 		return Result{}, err
 	}
 	info.Listing, info.PurgedIndex = listing, max(info.PurgedIndex, listing.Index)
+	if listing.Restored != nil {
+		info.Last = *listing.Restored
+	}
 	var pages pageWriter
 	pages.reset(file, computeSalt(listing.First, listing.Last))
 	if err := c.ReadObject(ctx, listing.StubBodyURL(), listing.StubBody, func(data []byte) { pages.write(data) }); err != nil {

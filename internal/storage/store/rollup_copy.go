@@ -47,7 +47,18 @@ func (s *Store) ComputeRollupsFromObjects() {
 func (s *Store) PinRollupCopy(minIndex topology.LogIndex) (RollupCopy, []*PinnedSegment, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.versions.Current()
+	return s.pinRollupCopy(s.versions.Current(), minIndex)
+}
+
+// PinRollupCopy is Store.PinRollupCopy for the snapshot's files.
+func (s *Snapshot) PinRollupCopy() (RollupCopy, []*PinnedSegment, error) {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	return s.store.pinRollupCopy(s.state.Version, 0)
+}
+
+// pinRollupCopy requires Store.mutex.
+func (s *Store) pinRollupCopy(current *manifest.Version, minIndex topology.LogIndex) (RollupCopy, []*PinnedSegment, error) {
 	if current.Rollups.Index < minIndex || !current.CanWriteRollups() || current.Rollups.HasDamagedDerived() {
 		return RollupCopy{}, nil, errors.New("the replica's own rollups are incomplete")
 	}

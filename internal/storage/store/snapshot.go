@@ -134,6 +134,18 @@ func (s *Snapshot) PinSegments(ctx context.Context) []*PinnedSegment {
 	return pinned
 }
 
+// PinStubs returns the snapshot's stubs themselves. The caller must release each.
+func (s *Snapshot) PinStubs() (pinned []*PinnedSegment) {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	for _, stored := range s.state.Version.Segments {
+		if stored.IsStub() {
+			pinned = append(pinned, s.store.pinSegment(stored))
+		}
+	}
+	return pinned
+}
+
 // PinRollups returns the snapshot's final rollup files, by ascending days. They must be installed before the
 // segments. The caller must release each.
 func (s *Snapshot) PinRollups() ([]*PinnedSegment, error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -172,6 +173,12 @@ func (s *Store) pinFile(stored *manifest.StoredFile, descriptor Descriptor) *Pin
 
 // Descriptor describes the file. The result must not be modified.
 func (p *PinnedSegment) Descriptor() Descriptor { return p.descriptor }
+
+// Listing returns that of a stub, or nil.
+func (p *PinnedSegment) Listing() *segment.Listing { return p.file.Listing }
+
+// CopyStubBody writes the body of a stub to dst.
+func (p *PinnedSegment) CopyStubBody(dst io.Writer) error { return p.file.CopyStubBody(dst) }
 
 // CheckDamage returns an ErrCorruption if a read of the file has found damage.
 func (p *PinnedSegment) CheckDamage() error {

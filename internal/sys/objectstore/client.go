@@ -169,6 +169,18 @@ func (c *Client) Put(ctx context.Context, url string, sizeBytes int64, write fun
 	})
 }
 
+// Copy makes the server of a bucket copy one of its objects, without a transfer through this node. Its error matches
+// errors.ErrUnsupported unless both URLs are in buckets.
+func (c *Client) Copy(ctx context.Context, url, sourceURL string) error {
+	if !strings.HasPrefix(url, s3Scheme) || !strings.HasPrefix(sourceURL, s3Scheme) {
+		return errors.ErrUnsupported
+	}
+	return c.perform(ctx, "copy", url, 0, func(store Store) error {
+		_, path := splitBucketURL(url)
+		return store.(bucketStore).bucket.WithContext(ctx).Copy(path, sourceURL)
+	})
+}
+
 type watchedWriter struct {
 	ctx      context.Context
 	dst      io.Writer

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -28,6 +29,18 @@ func (f *FS) WithEncryption(encryption encrypt.ServerSide) *FS {
 	bound := *f
 	bound.encryption = encryption
 	return &bound
+}
+
+// Copy makes the server copy the object at sourceURL, of at most 5 GiB, from any of its buckets.
+func (f *FS) Copy(filePath, sourceURL string) error {
+	location, hasScheme := strings.CutPrefix(sourceURL, "s3://")
+	if !hasScheme {
+		return fmt.Errorf("copying from %s: %w", sourceURL, errors.ErrUnsupported)
+	}
+	bucket, key, _ := strings.Cut(location, "/")
+	destination := minio.CopyDestOptions{Bucket: f.bucket, Object: formatKey(filePath), Encryption: f.encryption}
+	_, err := f.client.CopyObject(f.ctx, destination, minio.CopySrcOptions{Bucket: bucket, Object: key})
+	return f.wrapError("copy "+sourceURL+" to", filePath, err)
 }
 
 // ReadRange fills dst from an offset of an immutable object, with one request unless that is truncated or receives nothing for
@@ -90,5 +103,5 @@ func (f *FS) requestRange(filePath string, dst []byte, offset int64, stallTimeou
 // IsRefusal reports whether the server has answered that it does not perform the request, as for a missing permission or an archived object.
 func IsRefusal(err error) bool {
 	response, isResponse := errors.AsType[minio.ErrorResponse](err)
-	return isResponse && response.StatusCode/100 == 4 && response.StatusCode != http.StatusTooManyRequests
+	return isResponse && (response.StatusCode/100 == 4 && response.StatusCode != http.StatusTooManyRequests || response.StatusCode == http.StatusNotImplemented)
 }

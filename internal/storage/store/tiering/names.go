@@ -1,6 +1,7 @@
 package tiering
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -32,6 +33,12 @@ func parseObjectName(fileName string) (name objectName, isValid bool) {
 
 func (w *Worker) newObjectName(request Request, settings Settings) objectName {
 	return objectName{request.Term, w.Now().Add(settings.Grace).Unix(), request.Random}
+}
+
+// LocateRestored returns the URL of the copy of a backup's object with the given hash. All founders of the shard choose the same.
+func LocateRestored(location, clusterID string, shard topology.ShardID, term topology.Term, hash [16]byte) string {
+	name := objectName{term: term, random: [2]uint64{binary.BigEndian.Uint64(hash[:]), binary.BigEndian.Uint64(hash[8:])}}
+	return locateShard(location, clusterID, shard) + "/" + name.String()
 }
 
 func locateShard(location, clusterID string, shard topology.ShardID) string {

@@ -1,9 +1,11 @@
 package tiering
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
@@ -88,15 +90,21 @@ func (w *Worker) planExchange(current *manifest.Version) []*manifest.Segment {
 }
 
 // findUnlistedStub returns the oldest listing of a stub that is not in the list, and that no later listing replaces, or nil. The stub came
-// from a peer, and a forced recovery has discarded its entry. The leader logs it again, so that the list keeps its object from deletion.
+// from a backup, or from a peer before a forced recovery discarded its entry. The leader logs it again, so that the list keeps its object from deletion.
 func findUnlistedStub(current *manifest.Version) (oldest *segment.Listing) {
+	firstIndexes := map[string]topology.LogIndex{} // By URL. An object that is listed again is no newer than before.
+	for _, stored := range current.Segments {
+		if stored.IsStub() {
+			firstIndexes[stored.Listing.URL] = stored.Listing.Index
+		}
+	}
 	for _, stored := range current.Segments {
 		if !stored.IsStub() || current.Objects.FindListing(stored.Listing.URL) != nil || oldest != nil && oldest.Index < stored.Listing.Index {
 			continue
 		}
 		var replaced segment.TimeSet
 		for _, listing := range current.Objects.Listings {
-			if listing.Index > stored.Listing.Index {
+			if cmp.Or(firstIndexes[listing.URL], listing.Index) > stored.Listing.Index {
 				replaced = replaced.Add(listing.Range())
 			}
 		}

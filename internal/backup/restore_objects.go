@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/tiering"
+	"github.com/juniper-grid/sensorlog/internal/sys/objectstore"
+	"github.com/juniper-grid/sensorlog/internal/sys/s3"
+)
+
+// objectRetryTimeout is how long a restore repeats a request to the object store, as one of a backup's bucket is repeated.
+const objectRetryTimeout = 10 * time.Minute
+
+// ObjectStore is the restored cluster's; see objectstore.Client.
+type ObjectStore interface {
+	objectstore.Store
+	Copy(ctx context.Context, url, sourceURL string) error
+}
+
+// Tiering locates the restored cluster's own copies of a backup's tiered segments. Its leaders list them once they run.
+type Tiering struct {
+	Objects             ObjectStore
+	Location, ClusterID string
+	Node                topology.NodeID // The restoring one.
+	RetryDelay          time.Duration
+
+	// passesThroughNode is set once the server has refused a copy.
+	passesThroughNode atomic.Bool
+}
+
+func (t *Tiering) locateObject(shard topology.ShardID, hash Hash) string {
+	return tiering.LocateRestored(t.Location, t.ClusterID, shard, restoredTerm, hash)
+}
+
+// isFinal reports whether the repetition of a request would fail in the same way.
+func isFinal(err error) bool {
+	return s3.IsRefusal(err) || slices.ContainsFunc([]error{
+		fs.ErrNotExist, fs.ErrPermission, syscall.ENOTDIR, syscall.EROFS, syscall.ENOSPC, errors.ErrUnsupported, store.ErrCorruption, s3.ErrArchived,
+	}, func(final error) bool { return errors.Is(err, final) })
+}
+
+// Retry repeats a request to the object store while that throttles, fails or stalls.
+func (t *Tiering) Retry(ctx context.Context, request func() error) error {
+	for deadline := time.Now().Add(objectRetryTimeout); ; {
+		err := request()
+		if err == nil || isFinal(err) || time.Now().After(deadline) {
+			return err
+		}
+		slog.Warn("a request of the restore to the object store is repeated", "error", err)
+		select {
+		case <-time.After(t.RetryDelay):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+// storeObjects stores the objects of the installed stubs. Each founder starts at another one, and skips those that exist.
+func (r shardRestore) storeObjects(ctx context.Context) error {
+	if r.Target.Tiering == nil {
+		return nil
+	}
+	snapshot := r.store.Snapshot()
+	stubs := snapshot.PinStubs()
+	snapshot.Release()
+	start := max(0, slices.Index(r.Target.Founders, r.Target.Tiering.Node)) * len(stubs) / len(r.Target.Founders)
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(maxCopyCount)
+	for _, stub := range slices.Concat(stubs[start:], stubs[:start]) {
+		copies.Go(func() error {
+			defer stub.Release()
+			if err := r.Target.Tiering.Retry(ctx, func() error { return r.storeObject(ctx, stub) }); err != nil {
+				return fmt.Errorf("storing %s: %w", stub.Listing().ObjectURL(), err)
+			}
+			return nil
+		})
+	}
+	return copies.Wait()
+}
+
+// storeObject stores the stub's body last, so that its presence shows that of the segment.
+func (r shardRestore) storeObject(ctx context.Context, stub *store.PinnedSegment) error {
+	objects, listing := r.Target.Tiering.Objects, stub.Listing()
+	if err := objects.ReadAt(ctx, listing.StubBodyURL(), make([]byte, 1), listing.StubBody.Size-1); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	listed, err := r.listing.findFile(listing.Object.Hash)
+	if err == nil {
+		err = r.copyObject(ctx, listing, listed)
+	}
+	if err != nil {
+		return err
+	}
+	return objects.Put(ctx, listing.StubBodyURL(), listing.StubBody.Size, stub.CopyStubBody)
+}
+
+// copyObject lets the server copy the backup's file if it can, and otherwise passes that through this node.
+func (r shardRestore) copyObject(ctx context.Context, listing *segment.Listing, listed Segment) error {
+	target := r.Target.Tiering
+	if bucket, isBucket := r.FS.(*s3.FS); isBucket && !target.passesThroughNode.Load() {
+		err := target.Objects.Copy(ctx, listing.ObjectURL(), bucket.FormatURL(r.locateSegment(r.shard, listed)))
+		if err == nil {
+			if err = target.Objects.ReadAt(ctx, listing.ObjectURL(), make([]byte, 1), listed.SizeBytes-1); errors.Is(err, io.EOF) {
+				return fmt.Errorf("%w: %s has less than %d bytes", store.ErrCorruption, r.locateSegment(r.shard, listed), listed.SizeBytes)
+			}
+			return err
+		}
+		if !isFinal(err) {
+			return err
+		}
+		if !target.passesThroughNode.Swap(true) {
+			slog.Info("the restore passes tiered objects through this node, because the server does not copy them", "error", err)
+		}
+	}
+	return target.Objects.Put(ctx, listing.ObjectURL(), listed.SizeBytes, func(dst io.Writer) error { return r.readSegment(ctx, r.shard, listed, dst) })
+}
