@@ -34,6 +34,9 @@ func (c *shardAddCommand) Run(ctx context.Context) error {
 	if c.Count < 1 {
 		return fmt.Errorf("COUNT is %d, expected at least 1", c.Count)
 	}
+	if c.From != nil && *c.From < 1 {
+		return fmt.Errorf("--from is %d, expected at least 1", *c.From)
+	}
 	status, err := c.selectRespondingURL(ctx)
 	if err != nil {
 		return err

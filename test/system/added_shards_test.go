@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -34,7 +36,8 @@ func formatHashedLines(value int) (body string) {
 func requireSeriesOnShards(t *testing.T, cluster *harness.Cluster, firstShard int, expectedCount int64) {
 	cluster.WaitUntil(fmt.Sprintf("the shards from %d on have %d series", firstShard, expectedCount), func() error {
 		var seriesCount int64
-		for _, shard := range readJSON[clusterstatus.Status](t, cluster.Nodes[0], "/api/v1/cluster").Shards[firstShard:] {
+		shards := readJSON[clusterstatus.Status](t, cluster.Nodes[slices.IndexFunc(cluster.Nodes, (*harness.Node).IsRunning)], "/api/v1/cluster").Shards
+		for _, shard := range shards[min(firstShard, len(shards)):] {
 			if shard.SeriesCount != nil {
 				seriesCount += *shard.SeriesCount
 			}
@@ -51,6 +54,18 @@ func requireRefusedCommand(t *testing.T, node *harness.Node, expectedText string
 	if output, err := node.Run(arguments...); err == nil || !strings.Contains(output+err.Error(), expectedText) {
 		t.Fatalf("%v: error %v and output %q, expected a failure with %q", arguments, err, output, expectedText)
 	}
+}
+
+// forceRecoveryUntil confirms each listing of a forced recovery, until the status after it satisfies isRecovered.
+func forceRecoveryUntil(t *testing.T, cluster *harness.Cluster, node *harness.Node, isRecovered func(clusterstatus.Status) bool) {
+	cluster.WaitUntil("the forced recovery succeeds", func() error {
+		_, _ = node.Run("node", "force-recovery") // A listing exits with an error.
+		output, err := node.Run("node", "force-recovery", "--confirm")
+		if status := readJSON[clusterstatus.Status](t, node, "/api/v1/cluster"); !isRecovered(status) {
+			return errors.Join(fmt.Errorf("after %q, the groups are %+v", output, status.ListGroups()), err)
+		}
+		return nil
+	})
 }
 
 // requireRoutesStatusOfEarlierClient asks for a route like the Go client of release 0.5.0, which sends no binarywrite.AddedShardsHeader.
@@ -210,19 +225,107 @@ func TestAddedShardsSurviveAForcedRecovery(t *testing.T) {
 	for _, node := range cluster.Others(survivor) {
 		node.WipeDisk()
 	}
-	cluster.WaitUntil("the forced recovery succeeds", func() error {
-		_, _ = survivor.Run("node", "force-recovery") // A listing exits with an error.
-		_, _ = survivor.Run("node", "force-recovery", "--confirm")
-		status := readJSON[clusterstatus.Status](t, survivor, "/api/v1/cluster")
-		if slices.ContainsFunc(status.ListGroups(), func(shard clusterstatus.ShardStatus) bool { return len(shard.Replicas) != 1 }) {
-			return fmt.Errorf("not every group is recovered: %+v", status.ListGroups())
-		}
-		return nil
+	forceRecoveryUntil(t, cluster, survivor, func(status clusterstatus.Status) bool {
+		return !slices.ContainsFunc(status.ListGroups(), func(shard clusterstatus.ShardStatus) bool { return len(shard.Replicas) != 1 })
 	})
 	writeUntilAcknowledged(cluster, survivor, "new", newBatch)
 	writeUntilAcknowledged(cluster, survivor, "later", formatFarmLines("south", 8, 12, 1))
 	requireValues(t, cluster, survivor, `{_measurement="scada"}`, 12, 1)
 	requireSeriesOnShards(t, cluster, 2, 6)
+}
+
+// TestLostFounderDelaysOnlyTheAddedShards keeps two founders apart, so that the first election waits, and then loses one of them.
+func TestLostFounderDelaysOnlyTheAddedShards(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 2, Proxies: true, Flags: []string{"--group-size", "1"}})
+	writeUntilAcknowledged(cluster, cluster.Nodes[0], "old", formatFarmLines("north", 0, 4, 1))
+	var controller, lost *harness.Node
+	cluster.WaitUntil("the addition is accepted", func() error {
+		leader := readJSON[clusterstatus.Status](t, cluster.Nodes[0], "/api/v1/cluster").Metadata.Leader
+		if leader == "" {
+			return errors.New("the metadata group has no leader")
+		}
+		controller = cluster.Node(leader)
+		others := cluster.Others(controller)
+		lost = others[0]
+		cluster.Heal()
+		cluster.Partition(others[:1], others[1:])
+		_, err := controller.Run("shard", "add", "2", "--from", "2", "--no-wait")
+		return err
+	})
+	lost.Kill()
+	cluster.WaitUntilReady()
+	writeUntilAcknowledged(cluster, controller, "meanwhile", formatFarmLines("north", 4, 8, 1))
+	requireValues(t, cluster, controller, `{_measurement="scada"}`, 8, 1)
+	requireRefusedCommand(t, controller, "shard add 2 --from 2", "shard", "add", "2")
+	if status := readJSON[clusterstatus.Status](t, controller, "/api/v1/cluster"); status.PendingShardCount != 2 || status.Health != clusterstatus.Degraded {
+		t.Fatalf("the cluster is %s with %d pending shards, expected degraded with 2: %+v", status.Health, status.PendingShardCount, status.Problems)
+	}
+	forceRecoveryUntil(t, cluster, controller, func(status clusterstatus.Status) bool { return status.CountLeaders() == 4 })
+	runUntilSuccess(cluster, controller, "shard", "add", "2", "--from", "2")
+	writeUntilAcknowledged(cluster, controller, "new", formatFarmLines("north", 8, 12, 1))
+	requireSeriesOnShards(t, cluster, 2, 4)
+}
+
+// TestRolledBackMapAdoptsTheAddedShards recovers the metadata group from an old disk, while no other node has saved a newer map.
+func TestRolledBackMapAdoptsTheAddedShards(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 6, Shards: 2, Flags: []string{"--group-size", "1"}})
+	oldDiskNode, lostNodes, dataNodes := cluster.Nodes[0], cluster.Nodes[1:3], cluster.Nodes[3:]
+	writeUntilAcknowledged(cluster, oldDiskNode, "north", formatFarmLines("north", 0, 4, 1))
+	cluster.WaitUntilCaughtUp()
+	oldDisk, oldFiles := oldDiskNode.CopyDisk(), map[string][]byte{}
+	for _, node := range dataNodes {
+		for _, name := range []string{"identity", "cluster-map"} {
+			path := filepath.Join(node.DataDirectory, name)
+			content, err := os.ReadFile(path)
+			requireNoError(t, err)
+			oldFiles[path] = content
+		}
+	}
+	// Shard 2 is placed on the first three nodes, and is lost with t4. Shard 3 is on dataNodes, and gets t5.
+	runUntilSuccess(cluster, oldDiskNode, "shard", "add", "2", "--from", "2")
+	writeUntilAcknowledged(cluster, oldDiskNode, "lost", formatFarmLines("east", 4, 5, 1))
+	newBatch := formatFarmLines("south", 5, 6, 0)
+	writeUntilAcknowledged(cluster, oldDiskNode, "new", newBatch)
+	writeUntilAcknowledged(cluster, oldDiskNode, "correction", formatFarmLines("south", 5, 6, 1))
+	requireSeriesOnShards(t, cluster, 3, 1)
+	cluster.KillAll()
+	for path, content := range oldFiles {
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+	}
+	oldDiskNode.RestoreDisk(oldDisk)
+	for _, node := range cluster.Nodes {
+		if !slices.Contains(lostNodes, node) {
+			node.Start()
+		}
+	}
+	cluster.WaitUntil("the metadata group is listed for a forced recovery", func() error {
+		if output, err := oldDiskNode.Run("node", "force-recovery"); !strings.Contains(output, "metadata") {
+			return errors.Join(fmt.Errorf("the listing is %q", output), err)
+		}
+		_, err := oldDiskNode.Run("node", "force-recovery", "--confirm")
+		return err
+	})
+	cluster.WaitUntil("the map adopts the added shards", func() error {
+		status, err := oldDiskNode.Status()
+		if len(status.Shards) != 4 {
+			return errors.Join(fmt.Errorf("it has %d shards", len(status.Shards)), err)
+		}
+		return nil
+	})
+	if !strings.Contains(oldDiskNode.ReadProcessLog(), "adopts the added shards") {
+		t.Fatal("the controller has not logged an adoption")
+	}
+	if readings, err := client.ReadReadings(oldDiskNode.URL, apiclient.Query{Selector: `{_measurement="scada"}`}); err == nil {
+		t.Fatalf("a read without shard 2 returned %d readings, expected an error", len(readings))
+	}
+	forceRecoveryUntil(t, cluster, oldDiskNode, func(status clusterstatus.Status) bool { return status.CountLeaders() == 4 })
+	for _, node := range append([]*harness.Node{oldDiskNode}, dataNodes...) {
+		writeUntilAcknowledged(cluster, node, "new", newBatch)
+		requireValues(t, cluster, node, `{_measurement="scada"}`, 5, 1)
+		requireValues(t, cluster, node, `{farm="south"}`, 1, 1)
+	}
 }
 
 func TestClusterWithoutDirectoryRefusesAddedShards(t *testing.T) {

@@ -34,11 +34,14 @@ func (c *controller) reconcile(ctx context.Context) {
 	var decision rules.Decision
 	c.withState(func(state *rules.State, now time.Time) { decision = state.Step(observed, now) })
 	err := c.update(func(next *clustermap.Map) error {
-		previous := clustermap.Map{Nodes: slices.Clone(next.Nodes)}
+		previous := clustermap.Map{Nodes: slices.Clone(next.Nodes), ShardCount: next.ShardCount}
 		isChanged := false
 		c.withState(func(state *rules.State, _ time.Time) { isChanged = state.ChangeMap(decision, next) })
 		if !isChanged {
 			return errUnchanged
+		}
+		if next.ShardCount > previous.ShardCount {
+			c.logger.Warn("the cluster map has rolled back, and adopts the added shards that the nodes report", "shard_count", next.ShardCount)
 		}
 		for _, node := range next.Nodes {
 			if node.Dead != previous.Node(node.ID).Dead {

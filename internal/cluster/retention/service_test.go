@@ -194,3 +194,21 @@ func FuzzDecodeSettings(f *testing.F) {
 		}
 	})
 }
+
+func TestPreparedShardHasTheCommittedFloors(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.isDown = true
+	c.setPeriod(t, 30)
+	c.observe(&clustermap.Map{}) // The node's cached map lacks the period.
+	shards := []topology.ShardID{0}
+	if err := c.service.PrepareShards(shards); err == nil {
+		t.Fatal("a shard without a leader counts as prepared")
+	}
+	c.isDown = false
+	if err := c.service.PrepareShards(shards); err != nil {
+		t.Fatal(err)
+	}
+	if actual, expected := c.shard.ReadingsFloor(), noon.Truncate(day).AddDate(0, 0, -30).UnixNano(); actual != expected {
+		t.Errorf("the shard has the readings floor %d, expected %d", actual, expected)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
@@ -55,9 +56,9 @@ type coordinator struct {
 	unreachedCount int
 	seriesCount    int
 
-	outputSemaphore chan struct{} // Guards decoder and the next two fields; see pages.SeriesLock.
-	hasDelivered    bool
+	outputSemaphore chan struct{} // Guards decoder and pacer; see pages.SeriesLock.
 	pacer           resources.Pacer
+	hasDelivered    atomic.Bool
 }
 
 // attempt is one try at some shards.
@@ -125,7 +126,7 @@ func (d *Dispatcher) coordinate(ctx context.Context, p *plan.Plan, session *Sess
 	}
 	c.tasks.Wait()
 	err := context.Cause(ctx)
-	if c.hasDelivered && errors.Is(err, errOutdatedPlan) { // Another plan would repeat those pages.
+	if c.hasDelivered.Load() && errors.Is(err, errOutdatedPlan) { // Another plan would repeat those pages.
 		return fmt.Errorf("%w: a shard reported in mid-stream that %s", plan.ErrUnavailable, err.Error())
 	}
 	if err != nil || finish == nil {

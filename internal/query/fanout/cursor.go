@@ -147,7 +147,7 @@ func (s *stream) runConsumer(part *cursor, consume func() error) error {
 	if err := part.output.Lock(s.ctx); err != nil { // After a cancellation, the decoder may serve another plan.
 		return err
 	}
-	s.hasDelivered = true
+	s.hasDelivered.Store(true)
 	err := s.pacer.RunPaced(s.ctx, consume)
 	// A node reports one count for all its shards, so the coordinator cannot keep that of the delivered ones when it retries the others.
 	if err == nil && s.decoder != nil && s.plan.Operation < plan.OperationSeries {

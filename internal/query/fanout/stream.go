@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/pages"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
@@ -43,6 +44,10 @@ func (s *stream) run() {
 			<-s.streams
 		}
 	}()
+	// A shard has confirmed the shard count since the query began, so an addition after that must not end a long answer.
+	if s.hasDelivered.Load() && (directory.ReadPlan{Conditions: s.Conditions}).CoversAllShards() {
+		s.Conditions = nil
+	}
 	startTime := time.Now()
 	err := s.readAnswer()
 	if err == nil {

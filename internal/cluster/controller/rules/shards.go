@@ -44,8 +44,10 @@ func listAdoptedReplicas(next *clustermap.Map, observed *observation.Snapshot, s
 			replicas = append(replicas, report.ID)
 		}
 	}
-	if len(replicas) == 0 {
-		return []topology.ReplicaID{topology.NewReplicaID(next.Group(topology.MetadataShard).Replicas[0].Node(), absentGeneration)}
+	if len(replicas) > 0 {
+		return replicas
 	}
-	return replicas
+	// A forced recovery needs the replica's node.
+	index := slices.IndexFunc(next.Nodes, func(node clustermap.Node) bool { return observed.Reports[node.ID] != nil })
+	return []topology.ReplicaID{topology.NewReplicaID(next.Nodes[max(index, 0)].ID, absentGeneration)}
 }
