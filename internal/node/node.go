@@ -211,6 +211,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Router, n.directoryServer = directory.Start(directory.Config{
 		Layout: clusterMap.Layout(), Node: id, RestoredClusterID: restoredClusterID,
 		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Memory: config.Memory, Logger: config.Logger,
+		ListLeaderlessShards: n.Agent.ListLeaderlessShards,
 		PrepareShards: func(shards []topology.ShardID) error {
 			if !n.isStarted.Load() {
 				return rpc.ErrStarting

@@ -1,7 +1,10 @@
 package system
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
@@ -49,4 +52,26 @@ func TestRelaysServeKnownTurbinesWithoutTheDirectory(t *testing.T) {
 		}
 		writeUntilAcknowledged(cluster, node, node.Name, formatFarmLines("north", 0, 8, 1))
 	}
+}
+
+// TestNewFarmsAvoidAShardWithoutAMajority stops the least loaded shard, which alone is on the last three nodes.
+func TestNewFarmsAvoidAShardWithoutAMajority(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 9, Shards: 4})
+	first := cluster.Nodes[0]
+	writeUntilAcknowledged(cluster, first, "known", formatFarmLines("north", 0, 4, 1)+formatFarmLines("south", 4, 8, 1))
+	cluster.Nodes[7].Kill()
+	cluster.Nodes[8].Kill()
+	cluster.WaitUntil("the directory avoids shard 2", func() error {
+		if !slices.ContainsFunc(cluster.Nodes, func(node *harness.Node) bool { return strings.Contains(node.ReadLog(), "shards=[2]") }) {
+			return errors.New("no node has logged that")
+		}
+		return nil
+	})
+	var body string
+	for farm := range 8 {
+		body += formatFarmLines(fmt.Sprint("f", farm), 8+farm, 9+farm, 1)
+	}
+	writeUntilAcknowledged(cluster, first, "new", body)
+	requireValues(t, cluster, first, `{farm=~"f0|f1|f2|f3|f4|f5|f6|f7"}`, 8, 1)
 }

@@ -56,6 +56,7 @@ func (s *Server) Run(ctx context.Context) {
 		if leader, err := s.confirmLeader(environment.Now().Add(lookupTimeout)); err == nil {
 			s.advanceAudit(leader)
 			s.logVoters(leader)
+			s.updateAvoidedShards(leader)
 			s.useAddedShards(leader)
 		}
 	}

@@ -62,6 +62,8 @@ type Config struct {
 	RestoredClusterID string
 	// PrepareShards, unless nil, gives added shards the cluster's settings before the directory assigns a turbine to them.
 	PrepareShards func(shards []topology.ShardID) error
+	// ListLeaderlessShards, unless nil, returns the shards that the controller has last seen without a leader. It does no I/O.
+	ListLeaderlessShards func() []topology.ShardID
 	// EntryLimit bounds the number of turbines plus the lengths of all farms' lists. Zero means DefaultEntryLimit.
 	EntryLimit int
 	// GroupSize is the number of turbines of one farm that are placed together. Zero means DefaultGroupSize.

@@ -49,6 +49,8 @@ type leaderState struct {
 	checkedShards []shardEpoch
 	isChecking    bool
 	nextCheckTime time.Time
+	// leaderlessSince has the time of the first report of each shard that is still without a leader.
+	leaderlessSince map[topology.ShardID]time.Time
 
 	// commitMutex is held by the one caller that writes records for all.
 	commitMutex chan struct{}

@@ -43,6 +43,8 @@ type table struct {
 	// voters are those of the last recordVoter and its predecessors, which are voterCount when complete.
 	voters     []consensus.Lineage
 	voterCount int
+	// avoidedShards get no new group. They are not logged, and are never all shards.
+	avoidedShards map[topology.ShardID]bool
 	// pending holds the records that were applied and not yet taken for the log.
 	pending []byte
 }
@@ -272,7 +274,7 @@ func (t *table) assignTurbine(demand sharding.Demand, groupSize int) sharding.De
 	case owner != nil && owner.groupTurbineCount < groupSize && owner.groupWeight+weight <= groupCapacity && !t.isOverloaded(owner.groupShard, groupCapacity):
 		assigned.shard = owner.groupShard
 	default:
-		assigned.shard = topology.ShardID(slices.Index(t.loads, slices.Min(t.loads)))
+		assigned.shard = t.findLeastLoadedShard()
 		if demand.Farm != 0 {
 			t.listShard(demand.Farm, assigned.shard)
 			t.addRecord(record{kind: recordGroup, key: sharding.Key{Farm: demand.Farm}, shard: assigned.shard})

@@ -30,6 +30,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/recovery"
 	"github.com/juniper-grid/sensorlog/internal/cluster/replicaops"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/engine"
 	"github.com/juniper-grid/sensorlog/internal/replication/transport"
@@ -100,6 +101,16 @@ func (a *Agent) Map() *clustermap.Map { return a.Cache.Map() }
 
 // Format returns the node's copy of Map.FormatVersion, for code that has no Map.
 func (a *Agent) Format() *topology.ClusterFormat { return a.Local.Transport.Format() }
+
+// ListLeaderlessShards returns the active shards that had no leader in the last observation of this node's controller, if it runs one.
+func (a *Agent) ListLeaderlessShards() []topology.ShardID {
+	observed := a.controllers.LatestObservation()
+	if observed == nil {
+		return nil
+	}
+	hasLeader := func(shard topology.ShardID) bool { return observed.FindLeader(shard) != nil }
+	return slices.DeleteFunc(sharding.ListShards(observed.Map.CountActiveShards()), hasLeader)
+}
 
 // Attach connects the node's replicas to the agent.
 func (a *Agent) Attach(replicas *engine.Engine) {
