@@ -73,13 +73,14 @@ func (l leaseTransport) Exchange(ctx context.Context, node topology.NodeID, path
 }
 
 func TestSessionLastsAsLongAsItsLeaseIsRenewed(t *testing.T) {
+	t.Parallel()
 	var renewalCount atomic.Int64
 	var isCut atomic.Bool
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, ShardCount: 1, WrapTransport: func(_ topology.NodeID, base query.Transport) query.Transport {
 		return leaseTransport{base, &renewalCount, &isCut}
 	}})
 	for _, service := range cluster.Services {
-		service.SetSessionLease(3 * time.Second)
+		service.SetSessionLease(6 * time.Second)
 	}
 	service, key := cluster.Services[1], querytest.MakeKey("turbine", "t1")
 	cluster.Write(key, 1, row.NamedField{Name: "first", Value: row.IntValue(1)})

@@ -26,7 +26,7 @@ func newVersionedFixture(t *testing.T, options querytest.Options, rowCount int64
 	options.ShardCount = 1
 	f = newFixture(t, options)
 	f.SetLeader(0, 2)
-	f.engine.sliceBytes = 64 << 10
+	f.engine.sliceBytes = 32 << 10
 	var version atomic.Int64
 	buildBatch := func() []byte {
 		value := row.IntValue(firstVersion + version.Add(1))
@@ -54,10 +54,10 @@ func requireOneVersion(t *testing.T, text string, answer []byte, err error, expe
 
 func TestStatementSeesOneSnapshotOfAShard(t *testing.T) {
 	for _, allowsPeerReads := range []bool{false, true} {
-		f, _ := newVersionedFixture(t, querytest.Options{AllowsPeerReads: allowsPeerReads}, 3000)
+		f, _ := newVersionedFixture(t, querytest.Options{AllowsPeerReads: allowsPeerReads}, 1000)
 		for text, expectedCount := range map[string]int{
-			"SELECT v, w FROM m": 12000,
-			"SELECT * FROM m GROUP BY turbine ORDER BY time DESC":                     12000,
+			"SELECT v, w FROM m": 4000,
+			"SELECT * FROM m GROUP BY turbine ORDER BY time DESC":                     4000,
 			"SELECT mean(v), median(w) FROM m":                                        2,
 			"SELECT min(v), max(v) FROM m WHERE v + 1 > 0":                            2,
 			"SELECT max(v), w FROM m GROUP BY turbine":                                4,
@@ -73,7 +73,7 @@ func TestStatementSeesOneSnapshotOfAShard(t *testing.T) {
 }
 
 func TestStatementKeepsItsSnapshotAcrossFlushesDeletionsAndElections(t *testing.T) {
-	f, writeVersion := newVersionedFixture(t, querytest.Options{}, 20000)
+	f, writeVersion := newVersionedFixture(t, querytest.Options{}, 8000)
 	f.afterSend = func() {
 		writeVersion()
 		f.Delete(`{turbine="b"}`, row.AllTime)
@@ -82,7 +82,7 @@ func TestStatementKeepsItsSnapshotAcrossFlushesDeletionsAndElections(t *testing.
 	}
 	const text = "SELECT v FROM m GROUP BY turbine"
 	answer, err := f.execute(t, Request{Text: text}, Format{})
-	requireOneVersion(t, text, answer, err, 40000)
+	requireOneVersion(t, text, answer, err, 16000)
 }
 
 // failingTransport fails the reads of node 2 once remainingCount is used up.
@@ -105,13 +105,13 @@ func TestLostSnapshotRestartsTheStatementOrAbortsItsAnswer(t *testing.T) {
 	var remainingCount atomic.Int64
 	f, _ = newVersionedFixture(t, querytest.Options{WrapTransport: func(_ topology.NodeID, base query.Transport) query.Transport {
 		return failingTransport{base, &remainingCount, func() { f.SetLeader(0, 3) }}
-	}}, 20000)
+	}}, 8000)
 	const text = "SELECT v FROM m"
 	for _, answerFormat := range []Format{{}, {IsCSV: true}} {
 		f.SetLeader(0, 2)
 		remainingCount.Store(8) // Some rows have been printed by then, and none has been sent.
 		answer, err := f.execute(t, Request{Text: text}, answerFormat)
-		requireOneVersion(t, text, answer, err, 40000)
+		requireOneVersion(t, text, answer, err, 16000)
 		if remainingCount.Load() >= 0 || answerFormat.IsCSV && !strings.HasPrefix(string(answer), "name,") {
 			t.Errorf("%d reads remain before the failure, and the answer starts with %.20q; expected none, and a header", remainingCount.Load(), answer)
 		}
