@@ -45,6 +45,38 @@ In a profile at 4 million readings/s, the poll had 1 of 288 samples, and the wra
 **Simulation.** 400 seeds of `TestCommandsFreeDisksThatWritesHaveFilled` pass, and three mutants fail it. The mutant without the smaller segments at first survived 400 seeds: the leader merged
 the emptied segments into one, whose download frees space by itself. Half of the seeds now never merge.
 
-**What remains.** A paused follower that needs segments does not help its shard commit. Letting those downloads into the reserve would help only while it lags by less than that, and otherwise cost it the reserve at every restart of a peer.
-Whether a deletion of part of a segment fits depends on its remainder. Temporary files of queries, a restore, and the copies that a forced recovery
-quarantines reserve nothing.
+## Tiering on small disks
+
+`TestTieringLetsSmallDisksTakeTenTimesTheirSize` failed once in CI, and in 2 of 5 concurrent runs on 4 cores, with "turbine 0 has 41920 readings, expected 41952".
+The log was full of `ENOSPC`, so the first guess was a starved disk, and the second a lost batch. Both were wrong. The harness took a replica for caught up once it *had* the last entry, and a follower
+applies that only with the next commit notice, up to 100 ms later. On ample disks, a follower read right after that check was stale in 24 of 39 samples, and current soon after each.
+The check now waits for the applied index to reach the end of the leader's log.
+
+The log did show real faults:
+
+| Fault | Change |
+|---|---|
+| A stub's install shared the 1 s retry delay of the refused rollup update, and each of its three jobs waited for a poll | A fetched stub cancels that delay, and each job starts the next |
+| A node at its reserve handed over the metadata group, which has no batches, and got it back as soon as it had one spare byte | That group stays. Shards return after 3 s with room |
+| Each handover canceled the upload that would have freed the space | It waits for the upload, unless the disk is exhausted |
+| A new leader took all disks for ample until its first heartbeat, and dropped the response of a follower that had just rejected an append | A follower without room reports that at the first append, and the level counts in any epoch |
+| The write-ahead log took up to 20 of 48 MiB, in spare files and behind the metadata group's few entries | Both are released at the reserve, not at exhaustion |
+| A paused follower probed 8 of its leader's segments per second for smaller ones, starting with about 100 stubs | It skips its stubs |
+
+| Version | Runs (concurrent) | Seconds | Last term of the metadata group | Downloads that lacked space | Least free KiB, sampled each second |
+|---|---|---|---|---|---|
+| 456b300 | 5 (5) | 257 to 312 | 88 to 195 | 18 to 49 | 264 |
+| Without the changes for the first append and the probes | 3 (3) | 137 to 154 | 5 | 0 to 67 | 1,564 |
+| With that for the probes | 3 (3) | 141 to 155 | 5 | 0 to 2 | 5,976 |
+| All changes | 15 (5) | 190 to 249 | 5 or 6 | 0 or 1 | 6,304 |
+
+The machine was shared and the concurrency differs, so the durations are only indicative. The changes of the second row were not measured one by one.
+A heartbeat at each election was tried in place of the follower's report. It changes the messages of every cluster, and three scripted simulations failed with it, two of them without progress for a minute. Those were not analyzed.
+
+## A paused follower beside a dead one
+
+Its shard committed nothing, not even a deletion. Letting every urgent download into the reserve would cost the follower that reserve at each restart of a peer, and help only while the lag fits.
+So it first adds up the segments that it lacks, and uses the reserve only if all of them fit into half of its free space.
+
+**What remains.** A larger lag still blocks the shard: a commit needs two copies of the log, and that disk cannot hold one.
+Whether a deletion of part of a segment fits depends on its remainder. The copies that a forced recovery quarantines reserve nothing.
