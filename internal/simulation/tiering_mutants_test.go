@@ -65,6 +65,12 @@ var tieringMutants = []mutant{
 	{"rebuilt object has series of the other history", "simulation.TestSurvivorOnAnOldDiskRebuildsDeletedObjects", false, []substitution{
 		{"storage/store/merge/substitute.go", "if kept = segment.NoTime; isFound {", "if isFound {"},
 	}},
+	{"failing job takes every turn", "simulation.TestDamagedListBlocksNoUpload", false, []substitution{
+		{"replication/replica/tiering.go", "if hasWorked {", "if hasWorked && err == nil {"},
+	}},
+	{"stub's requests starve the copy of rollups", "simulation.TestReplicasWithoutAnyRollupsComputeThem", false, []substitution{
+		{"storage/store/tiering.go", " && !s.maintenance.planner.AwaitsPeerCopy(current)", ""},
+	}},
 	{"leader collects beside a pending listing", "simulation.TestUploadStaysWhileItsListingIsPending", false, []substitution{
 		{"storage/store/tiering/worker.go", "request.Term != 0 && !request.HasPendingListing && ", "request.Term != 0 && "},
 	}},

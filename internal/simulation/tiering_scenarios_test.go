@@ -467,3 +467,47 @@ func TestSurvivorOnAnOldDiskRebuildsDeletedObjects(t *testing.T) {
 		s.requireQuery(aggregateQuery, s.c)
 	})
 }
+
+// The collection precedes the uploads, and with a fast clock its delay has always ended by the next search for work.
+func TestDamagedListBlocksNoUpload(t *testing.T) {
+	runTieredScenario(t, 3, func(s *scenario, first *segment.Listing) {
+		damagedURL := fmt.Sprintf("%s.1-%032x.list", first.URL, 0)
+		s.objects.bucket.Set(damagedURL, []byte{0})
+		s.settings.clockRate = 200
+		s.restartAll()
+		s.commit(s.newReading(10 * slotsPerDay))
+		s.tierEverything(s.model)
+		if status, _, _ := s.a.describeTiering(0, 0); status.Err == nil || !strings.Contains(status.Err.Error(), damagedURL) {
+			s.fail("the status has the error %v, expected one that names %s", status.Err, damagedURL)
+		}
+		s.objects.bucket.Set(damagedURL, nil)
+	})
+}
+
+// The replacing stub waits for final rollups, and those for derived ones, which no replica has any more.
+func TestReplicasWithoutAnyRollupsComputeThem(t *testing.T) {
+	runTieredScenario(t, 3, func(s *scenario, first *segment.Listing) {
+		s.cutOffObjects(s.b, s.c)
+		s.restartAll()
+		s.commit(s.newBatch(false, s.shards, &request{floors: store.Floors{Readings: 3 * day}}))
+		s.awaitReplacement(first)
+		s.runFor(time.Second)
+		for _, n := range s.nodes {
+			n.stop(false)
+			for _, file := range n.disk.ListFiles("/data/shards") {
+				if strings.HasSuffix(file.Path, ".rollup") || strings.HasSuffix(file.Path, "ROLLUPS") {
+					_ = n.disk.DeleteFile(file.Path) // It exists.
+				}
+			}
+		}
+		s.a.wipeDisk()
+		s.cutOffObjects()
+		for _, n := range s.nodes {
+			n.start()
+		}
+		if !s.runUntil(2*healTimeout, func() bool { return !s.hasObject(first) }) {
+			s.fail("the replaced object remains")
+		}
+		s.requireQuery(aggregateQuery, s.a, s.b, s.c)
+	})
+}

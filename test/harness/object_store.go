@@ -32,7 +32,7 @@ const (
 )
 
 // StartS3Server runs SeaweedFS on the loopback address of cluster, creates a bucket, and returns a client of it. It skips the test without that server.
-func StartS3Server(t *testing.T, cluster *Cluster, bucket string) *minio.Client {
+func StartS3Server(t testing.TB, cluster *Cluster, bucket string) *minio.Client {
 	if _, err := exec.LookPath("weed"); err != nil {
 		t.Skip("needs the weed command of SeaweedFS")
 	}
@@ -114,7 +114,7 @@ type ObjectStore struct {
 }
 
 // NewObjectStore starts the proxy, so that the options of a cluster can name it. Start then adds the server.
-func NewObjectStore(t *testing.T) *ObjectStore {
+func NewObjectStore(t testing.TB) *ObjectStore {
 	s := &ObjectStore{}
 	s.SetFaults(ObjectFaults{})
 	forwarder := &httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
@@ -149,7 +149,7 @@ func (s *ObjectStore) Environment() []string {
 }
 
 // Start starts the server, with TieringBucket.
-func (s *ObjectStore) Start(t *testing.T, cluster *Cluster) {
+func (s *ObjectStore) Start(t testing.TB, cluster *Cluster) {
 	s.Client = StartS3Server(t, cluster, TieringBucket)
 	s.target.Store(s.Client.EndpointURL())
 	// For its first 15 s, the server delays every write to a bucket but the first.

@@ -58,7 +58,7 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func readIntegerSetting(t *testing.T, variable string, defaultValue int) int {
+func readIntegerSetting(t testing.TB, variable string, defaultValue int) int {
 	t.Helper()
 	text := os.Getenv(variable)
 	if text == "" {

@@ -93,7 +93,7 @@ func (t *tieringScheduler) startJob(g *group) {
 		if command != nil {
 			t.proposeListing(g, request.Term, command)
 		}
-		if hasWorked && err == nil {
+		if hasWorked { // A failed job is delayed, and the next one must get its turn before that delay ends.
 			state.pollTick = t.now
 			if g.store.CanInstallStub() { // That frees space, so it waits for no retry of a merge that has lacked space.
 				g.mergeRetryTick = 0

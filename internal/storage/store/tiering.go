@@ -111,8 +111,11 @@ func (s *Store) FindStubRollups() (timestamp int64, isNeeded bool) {
 	if stub == nil {
 		return 0, false
 	}
-	timestamp = s.FinalFloor()
-	return timestamp, timestamp < stub.FinalFloor()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.versions.Current()
+	// A copy of derived rollups fetches them too. Requests beside it would keep it from ever failing, after which they are computed.
+	return current.FinalFloor, current.FinalFloor < stub.FinalFloor() && !s.maintenance.planner.AwaitsPeerCopy(current)
 }
 
 func (s *Store) initializeTiering() {
