@@ -42,6 +42,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "At the current rate, the disk of {{ $labels.instance }} is full within 7 days."}
+      - alert: SensorlogDiskFillsWithinHours
+        expr: sensorlog_data_directory_seconds_until_full < 6 * 3600
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "At the rate of the last hour, {{ $labels.instance }} refuses writes within 6 hours. Run sensorlog status."}
       - alert: SensorlogObjectsLost
         expr: sensorlog_tiering_lost_objects > 0
         for: 1m

@@ -66,3 +66,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: n1}
             exp_annotations: {summary: "n1 cannot use the object store, so its disk fills. Run sensorlog tiering."}
+  - name: only the disk that is full within 6 hours alerts
+    interval: 1m
+    input_series:
+      - {series: 'sensorlog_data_directory_seconds_until_full{instance="n1"}', values: "20000-60x20"}
+      - {series: 'sensorlog_data_directory_seconds_until_full{instance="n2"}', values: "30000-60x20"}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: SensorlogDiskFillsWithinHours
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: n1}
+            exp_annotations: {summary: "At the rate of the last hour, n1 refuses writes within 6 hours. Run sensorlog status."}

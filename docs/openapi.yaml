@@ -1024,6 +1024,11 @@ components:
               free_bytes: {type: integer}
               disk_failure: {type: string, description: "Why the node cannot write: its disk is full, failed or stalled. Absent on a working disk."}
               merge_failure: {type: string, description: Why the node cannot merge segments.}
+              seconds_until_full: {type: integer, description: "Time until the disk refuses writes, at the rate of the last hour. Absent beyond a year, and for 5 minutes after a start."}
+              tiered_bytes: {type: integer, description: Size of the objects of the shards that the node leads.}
+              tiering_backlog_bytes: {type: integer, description: Size of the node's segments that are old enough for the object store.}
+              tiering_failure: {type: string, description: Why the node cannot store or read an object.}
+              has_lost_objects: {type: boolean, description: The node has found a missing or damaged object.}
     Shard:
       type: object
       required: [id, leader, term, commit_index, replicas]

@@ -71,6 +71,7 @@ func (c *statusCommand) printStatus(status clusterstatus.Status) error {
 	if err := printNodes(os.Stdout, status); err != nil {
 		return err
 	}
+	fmt.Print(describeStorage(status))
 	if c.Shards {
 		if err := printShards(os.Stdout, status); err != nil {
 			return err
@@ -83,6 +84,27 @@ func (c *statusCommand) printStatus(status clusterstatus.Status) error {
 		fmt.Printf("\n%s: %s\n  %s\n", problem.Condition, formatList(problem.Subjects), problem.Remedy)
 	}
 	return nil
+}
+
+// describeStorage returns the lines about tiering and about the disk that is full first, or nothing.
+func describeStorage(status clusterstatus.Status) (lines string) {
+	var tieredBytes, backlogBytes int64
+	var first clusterstatus.NodeStatus
+	for _, node := range status.Nodes {
+		tieredBytes, backlogBytes = tieredBytes+node.TieredBytes, backlogBytes+node.TieringBacklogBytes
+		if node.SecondsUntilFull > 0 && (first.Name == "" || node.SecondsUntilFull < first.SecondsUntilFull) {
+			first = node
+		}
+	}
+	if tieredBytes+backlogBytes > 0 {
+		lines += fmt.Sprintf("\nThe object store has %s; the backlog is %s on all replicas.\n", humanize.IBytes(uint64(tieredBytes)), humanize.IBytes(uint64(backlogBytes)))
+	}
+	if first.Name != "" {
+		var start time.Time
+		remaining := humanize.RelTime(start, start.Add(time.Duration(first.SecondsUntilFull)*time.Second), "", "")
+		lines += fmt.Sprintf("\nAt the rate of the last hour, the disk of %s is full first, in %s.\n", first.Name, strings.TrimSpace(remaining))
+	}
+	return lines
 }
 
 // describeFormat names the cluster's format version and, during an upgrade, the nodes that hold it back.

@@ -89,6 +89,7 @@ type Node struct {
 
 	config    Config
 	disk      *diskspace.Allocator
+	forecast  diskspace.Forecast
 	objects   *objectstore.Client
 	transport *transport.Transport
 	witness   *wal.FileWitness
@@ -247,7 +248,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Cluster: n.Agent.Records(), Engine: n.Engine, Objects: n.objects, Endpoint: n.Agent.Local.Endpoint, Format: n.Agent.Format(),
 		Registerer: n.Registry, Logger: config.Logger,
 	})
-	n.Agent.AttachTiering(n.Tiering.GetFailure)
+	n.reportStorage()
 	n.Backups = backup.NewSource(n.Engine, n.transport, config.Memory)
 	n.isStarted.Store(true)
 	return nil
@@ -259,6 +260,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer cancel()
 	go n.Retention.Run(ctx)
 	go n.Tiering.Run(ctx)
+	go n.forecast.Run(ctx, n.disk)
 	go n.Tokens.Run(ctx)
 	go n.directoryServer.Run(ctx)
 	return n.Agent.Run(ctx)

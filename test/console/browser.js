@@ -204,6 +204,25 @@ async function checkPausedNode() {
   await page.waitForFunction(() => !document.querySelector("[role=alert]:not([hidden])"));
 }
 
+async function checkTiering() {
+  const card = page.locator(".card", { has: page.getByText("Objects of its leaders") });
+  await clickLink("Cluster");
+  await waitForText("Every replica is current.");
+  assert.ok(!await card.isVisible());
+  await fetch(`${url}/tier-and-unmount`);
+  await card.getByText("CLUSTER").first().waitFor();
+  assert.match(await card.innerText(), /n\d\s+[1-9][\d.]* [kKM]i?B/);
+  // A forecast takes five minutes.
+  await page.route("**/api/v1/cluster*", async (route) => {
+    const cluster = await (await route.fetch()).json();
+    cluster.nodes[0].seconds_until_full = 5 * 3600;
+    await route.fulfill({ json: cluster });
+  });
+  await card.getByText("5 h", { exact: true }).waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await saveScreenshot("tiering");
+}
+
 async function checkCluster() {
   await clickLink("Cluster");
   await waitForText("Every replica is current.");
@@ -221,7 +240,7 @@ async function checkCluster() {
 }
 
 try {
-  const checks = [checkTokenPrompt, checkOverview, checkFarm, checkChartValues, checkChart, checkLatestValues, checkPausedNode, checkCluster];
+  const checks = [checkTokenPrompt, checkOverview, checkFarm, checkChartValues, checkChart, checkLatestValues, checkPausedNode, checkTiering, checkCluster];
   for (const check of checks) await check();
 } catch (error) {
   await saveScreenshot("failure");

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -82,6 +83,18 @@ func TestConsoleInChromium(t *testing.T) {
 	// The proxy demands a token for the API, and lets the script inject faults.
 	faults := map[string]func(){
 		"/pause-n1": cluster.Nodes[0].Pause, "/resume-n1": cluster.Nodes[0].Resume, "/kill-n2": cluster.Nodes[1].Kill, "/kill-n3": cluster.Nodes[2].Kill,
+	}
+	faults["/tier-and-unmount"] = func() {
+		directory := filepath.Join(t.TempDir(), "objects")
+		for _, arguments := range [][]string{{"tiering", "set", "file://" + directory, "--after", "0s", "--grace", "1s"}, {"tiering", "run"}} {
+			cluster.WaitUntil(fmt.Sprint(arguments, " succeeds"), func() error {
+				_, err := cluster.Nodes[0].Run(arguments...)
+				return err
+			})
+		}
+		if err := os.Rename(directory, directory+".unmounted"); err != nil {
+			t.Error(err)
+		}
 	}
 	proxy := httputil.NewSingleHostReverseProxy(nodeURL)
 	faultRequests := make(chan func(), len(faults))

@@ -93,7 +93,7 @@ func Build(observed *observation.Snapshot) Status {
 			nodeStatus.FreeBytes = report.FreeBytes
 			nodeStatus.DiskFailure = report.DiskFailure
 			nodeStatus.MergeFailure = report.MergeFailure
-			nodeStatus.TieringFailure, nodeStatus.HasLostObjects = report.TieringFailure, report.HasLostObjects
+			nodeStatus.StorageReport = report.StorageReport
 			nodeStatus.SupportedFormat = report.SupportedFormat
 			for _, replica := range report.Replicas {
 				nodeStatus.DiskBytes += replica.DiskBytes

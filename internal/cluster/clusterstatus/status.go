@@ -70,9 +70,7 @@ type NodeStatus struct {
 	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge segments.
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
-	// TieringFailure says why the node cannot store or read an object. HasLostObjects means that one is missing or damaged.
-	TieringFailure string `json:"tiering_failure,omitempty"`
-	HasLostObjects bool   `json:"has_lost_objects,omitempty"`
+	observation.StorageReport
 	// SupportedFormat is the newest format version that the node's release supports.
 	SupportedFormat topology.FormatVersion `json:"supported_format_version,omitempty"`
 }

@@ -65,7 +65,7 @@ type Agent struct {
 	controllers *controller.Runner
 	// These supply the parts of the node's report that come from outside the control plane.
 	isDirectoryFull     atomic.Pointer[func(topology.Term) bool]
-	getTieringFailure   atomic.Pointer[func() (string, bool)]
+	describeStorage     atomic.Pointer[func() observation.StorageReport]
 	getRetentionProblem atomic.Pointer[func() observation.RetentionProblem]
 }
 

@@ -26,9 +26,9 @@ func (a *Agent) AttachRetention(getProblem func() observation.RetentionProblem) 
 	a.getRetentionProblem.Store(&getProblem)
 }
 
-// AttachTiering supplies the node's reports. getFailure does no I/O.
-func (a *Agent) AttachTiering(getFailure func() (message string, hasLostObjects bool)) {
-	a.getTieringFailure.Store(&getFailure)
+// AttachStorage supplies the node's reports. describe does no I/O.
+func (a *Agent) AttachStorage(describe func() observation.StorageReport) {
+	a.describeStorage.Store(&describe)
 }
 
 func (a *Agent) reportRetention(report *observation.NodeReport) {
@@ -49,8 +49,8 @@ func (a *Agent) handleReport(context.Context, struct{}) (*observation.NodeReport
 	report.SupportedFormat = topology.NewestFormat
 	report.RouteEpochs = engine.FindRouteEpochs()
 	report.RouteEpochs.Raise(topology.MetadataShard, a.Recovery.ReservedEpoch())
-	if getFailure := a.getTieringFailure.Load(); getFailure != nil {
-		report.TieringFailure, report.HasLostObjects = (*getFailure)()
+	if describe := a.describeStorage.Load(); describe != nil {
+		report.StorageReport = (*describe)()
 	}
 	report.IsStale = a.Cache.CheckStale() != nil
 	report.StaleNodes = a.Cache.ListStaleNodes()

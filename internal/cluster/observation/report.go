@@ -24,9 +24,7 @@ type NodeReport struct {
 	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge.
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
-	// TieringFailure says why the node cannot store or read an object. HasLostObjects means that one is missing or damaged.
-	TieringFailure string `json:"tiering_failure,omitempty"`
-	HasLostObjects bool   `json:"has_lost_objects,omitempty"`
+	StorageReport
 	// ControllerFailure says why the leader of the metadata group does not reconcile the cluster,
 	// and StalledMoves why the move of a shard makes no progress.
 	ControllerFailure string                      `json:"controller_failure,omitempty"`
@@ -45,6 +43,18 @@ type NodeReport struct {
 	ProcessID string `json:"process_id,omitempty"`
 	// SupportedFormat is the node's topology.NewestFormat.
 	SupportedFormat topology.FormatVersion `json:"supported_format,omitempty"`
+}
+
+// StorageReport describes a node's tiering, and how long its disk lasts.
+type StorageReport struct {
+	// SecondsUntilFull is that of diskspace.Forecast.
+	SecondsUntilFull int64 `json:"seconds_until_full,omitempty"`
+	// TieredBytes counts the objects of the shards that the node leads, and TieringBacklogBytes its segments that are old enough to move.
+	TieredBytes         int64 `json:"tiered_bytes,omitempty"`
+	TieringBacklogBytes int64 `json:"tiering_backlog_bytes,omitempty"`
+	// TieringFailure says why the node cannot store or read an object. HasLostObjects means that one is missing or damaged.
+	TieringFailure string `json:"tiering_failure,omitempty"`
+	HasLostObjects bool   `json:"has_lost_objects,omitempty"`
 }
 
 // ReplicaReport is the wire form of a replica's status.

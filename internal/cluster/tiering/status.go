@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
@@ -159,10 +160,12 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// GetFailure returns why this node's tiering fails, or "", and whether objects are lost. It does no I/O.
-func (s *Service) GetFailure() (message string, hasLostObjects bool) {
+// GetReport returns this node's totals, without SecondsUntilFull. It does no I/O.
+func (s *Service) GetReport() observation.StorageReport {
 	totals := s.totals.Load()
-	return totals.Error, totals.LostObjectCount > 0
+	return observation.StorageReport{
+		TieredBytes: totals.ledObjectBytes, TieringBacklogBytes: totals.BacklogBytes, TieringFailure: totals.Error, HasLostObjects: totals.LostObjectCount > 0,
+	}
 }
 
 func (s *Service) registerMetrics() {

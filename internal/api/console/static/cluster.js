@@ -1,7 +1,7 @@
 // Nodes, leaders, replica lag and catch-up.
 
 import { fetchJSON } from "./api.js";
-import { formatBytes, formatNumber } from "./format.js";
+import { formatBytes, formatDuration, formatNumber } from "./format.js";
 import { createBadge, createCard, createElement, createFigures, createNote, updateChildren } from "./page.js";
 import { Table, createNumberCell } from "./table.js";
 
@@ -10,7 +10,8 @@ import { Table, createNumberCell } from "./table.js";
  * @typedef {{id: number, leader: string, term: number, commit_index: number, series_count: number | null, disk_bytes: number | null,
  *   replicas: Replica[], moving_from?: string, moving_to?: string}} Shard
  * @typedef {{name: string, http_address: string, zone: string, state: string, reachable: boolean, replica_count: number,
- *   leader_count: number, disk_bytes: number, free_bytes: number}} ClusterNode
+ *   leader_count: number, disk_bytes: number, free_bytes: number, seconds_until_full?: number, tiered_bytes?: number,
+ *   tiering_backlog_bytes?: number, tiering_failure?: string}} ClusterNode
  * @typedef {{severity: string, condition: string, subjects: string[] | null, remedy: string}} Problem
  * @typedef {{nodes: ClusterNode[], shards: Shard[], shard_key: string, locality_key: string, problems: Problem[], is_scoped?: boolean}} Cluster
  */
@@ -70,6 +71,20 @@ function buildNodeRow(node, replicas, hasSizes) {
     node.name, createStateCell(node.state), node.http_address, node.zone, createNumberCell(node.replica_count), createNumberCell(node.leader_count),
     createNumberCell(computeKnownSum(replicas.map(({ replica }) => replica.lag))),
     ...[node.disk_bytes, node.free_bytes].map((bytes) => createNumberCell(node.reachable && hasSizes ? bytes : null, formatBytes)),
+    createFullCell(node),
+  ];
+}
+
+/** @param {ClusterNode} node */
+function createFullCell(node) {
+  return node.seconds_until_full ? createNumberCell(node.seconds_until_full * 1000, formatDuration) : "";
+}
+
+/** @param {ClusterNode} node */
+function buildTieringRow(node) {
+  return [
+    node.name, ...[node.tiered_bytes, node.tiering_backlog_bytes].map((bytes) => createNumberCell(node.reachable ? bytes ?? 0 : null, formatBytes)),
+    createFullCell(node), node.tiering_failure ?? "",
   ];
 }
 
@@ -87,6 +102,9 @@ export function createClusterView() {
   const shardGrid = createElement("div", { className: "shards" });
   const catchUpNote = createNote("");
   const catchUpTable = new Table();
+  const tieringTable = new Table();
+  const tieringCard = createCard("Tiering", tieringTable.element);
+  tieringCard.hidden = true;
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
@@ -103,14 +121,16 @@ export function createClusterView() {
     }));
     const noProblems = createNote(cluster.is_scoped ? "A token with a scope does not see them." : "None.");
     updateChildren(problemList, ...cluster.problems.length > 0 ? cluster.problems.map(createProblemNote) : [noProblems]);
-    nodeTable.show(["Name", "State", "Address", "Zone", "Replicas", "Leaders", "Lag (entries)", "Segments", "Free"],
+    nodeTable.show(["Name", "State", "Address", "Zone", "Replicas", "Leaders", "Lag (entries)", "Segments", "Free", "Full in"],
       nodes.map((node) => buildNodeRow(node, replicasByNode.get(node.name) ?? [], !cluster.is_scoped)));
+    tieringCard.hidden = !nodes.some((node) => node.tiered_bytes || node.tiering_backlog_bytes || node.tiering_failure);
+    tieringTable.show(["Node", "Objects of its leaders", "Backlog", "Disk full in", "Error"], tieringCard.hidden ? [] : nodes.map(buildTieringRow));
     updateChildren(shardGrid, ...shards.map(createShardCell));
     updateChildren(catchUpNote, behind.length === 0 ? "Every replica is current." : "");
     catchUpTable.show(["Shard", "Node", "State", "Lag (entries)", "Note"], behind.map(({ shard, replica }) => buildReplicaRow(shard, replica)));
     return 2000;
   }
-  const element = createElement("div", {}, figures, createCard("Problems", problemList), createCard("Nodes", nodeTable.element),
+  const element = createElement("div", {}, figures, createCard("Problems", problemList), createCard("Nodes", nodeTable.element), tieringCard,
     createCard("Shards and their leaders", shardGrid), createCard("Catch-up", catchUpNote, catchUpTable.element));
   return { element, refresh };
 }
