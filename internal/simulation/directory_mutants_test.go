@@ -48,7 +48,7 @@ var directoryMutants = []mutant{
 	{"directory uses added shards without logging their count", addedShardsTest, false, []substitution{
 		{"cluster/directory/added_shards.go", "markers := s.listCountMarkers(shardCount)", "var markers [][]byte"},
 	}},
-	{"added shard does not know its turbines' generation", addedShardsTest, false, []substitution{
+	{"added shard does not know its turbines' generation", "simulation.TestAddedShardStatesTheGenerationOfItsTurbines", false, []substitution{
 		{"cluster/directory/added_shards.go", "int(shard) >= usedCount && epoch > 0", "false"},
 	}},
 	{"rebuild omits added shards", addedShardsTest, false, []substitution{

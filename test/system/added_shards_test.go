@@ -141,14 +141,15 @@ func TestAddedShardsTakeNewTurbines(t *testing.T) {
 	requireCommand(t, first, "directory", "rebuild")
 	requireCommand(t, first, "retention", "set", "--readings", "30y", "--confirm")
 
+	epoch := readJSON[directory.Summary](t, first, "/api/v1/directory").Epoch
 	requireCommand(t, second, "shard", "add", "3")
 	requireCommand(t, first, "shard", "add", "3", "--from", "2")
 	requireRefusedCommand(t, first, "the cluster has 5 shards", "shard", "add", "1", "--from", "2")
-	if summary := readJSON[directory.Summary](t, first, "/api/v1/directory"); summary.ShardCount != 5 || summary.Epoch != 1 {
-		t.Fatalf("the directory is %+v, expected 5 shards in epoch 1", summary)
+	if summary := readJSON[directory.Summary](t, first, "/api/v1/directory"); summary.ShardCount != 5 || summary.Epoch != epoch {
+		t.Fatalf("the directory is %+v, expected 5 shards in the unchanged epoch %d", summary, epoch)
 	}
 
-	// A node that omits an expired line from a batch with an ID needs the floor in the shard's log.
+	// This batch commits only once the added shard has the floor in its log.
 	requireInvalidLines(t, cluster, first, "expired", "scada,farm=north,turbine=t12 power=2i 1\n"+formatFarmLines("north", 12, 13, 2), 1)
 	newBatch := formatFarmLines("north", 12, 18, 1)
 	writeUntilAcknowledged(cluster, first, "new", newBatch)
