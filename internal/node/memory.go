@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/zerocopy"
 )
 
 const (
@@ -52,8 +53,10 @@ func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
 	ballastBytes := bufferBytes / 16
 	// A huge page stays resident while any of it is in use, which the runtime does not count. So the top of the heap gets none.
 	prefault := adviseHugePages(max(bufferBytes/2, bufferBytes-ballastBytes-8*programBytes))
+	var runtimeLimitBytes int64
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(limitBytes - min(programBytes, limitBytes/8))
+		runtimeLimitBytes = limitBytes - min(programBytes, limitBytes/8)
+		debug.SetMemoryLimit(runtimeLimitBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
@@ -61,7 +64,7 @@ func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
 	}
 	go prefault() // After the ballast, which must not count as growth.
 	budget := memory.NewBudgetWithBuffers(limitBytes, bufferBytes)
-	watchLiveHeap(budget)
+	watchLiveHeap(budget, runtimeLimitBytes, 0)
 	return budget, nil
 }
 
@@ -73,13 +76,18 @@ func allocateUntouched(sizeBytes int64) []byte {
 	return unsafe.Slice(unsafe.StringData(builder.String()), sizeBytes)
 }
 
-// watchLiveHeap reports the live heap to budget after each garbage collection.
-func watchLiveHeap(budget *memory.Budget) {
+// watchLiveHeap reports the live heap to budget after each garbage collection. The pages of package zerocopy count as heap, and
+// lower the runtime's limit from runtimeLimitBytes, unless that is zero. lastPageBytes is their size at the previous collection.
+func watchLiveHeap(budget *memory.Budget, runtimeLimitBytes, lastPageBytes int64) {
 	runtime.AddCleanup(new(*byte), func(budget *memory.Budget) {
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(samples)
-		budget.RecordLiveHeap(int64(samples[0].Value.Uint64()) - int64(len(ballast)))
-		watchLiveHeap(budget)
+		pageBytes := zerocopy.CountResidentBytes()
+		budget.RecordLiveHeap(int64(samples[0].Value.Uint64()) - int64(len(ballast)) + pageBytes)
+		if runtimeLimitBytes != 0 && pageBytes != lastPageBytes {
+			debug.SetMemoryLimit(runtimeLimitBytes - pageBytes)
+		}
+		watchLiveHeap(budget, runtimeLimitBytes, pageBytes)
 	}, budget)
 }
 

@@ -83,15 +83,29 @@ func (r *response) Write(data []byte) (int, error) {
 // MarkLastWrite announces that the next Write completes the body, which saves a system call and a packet for the
 // end of a chunked one. It does nothing unless writer is, or wraps, a response of this package.
 func MarkLastWrite(writer http.ResponseWriter) {
+	if found := findResponse(writer); found != nil {
+		found.isLastWrite = true
+	}
+}
+
+// SupportsZeroCopy reports whether writer sends a zerocopy.Buffer without a copy. TLS and net/http do not.
+func SupportsZeroCopy(writer http.ResponseWriter) (isPlain bool) {
+	if found := findResponse(writer); found != nil {
+		_, isPlain = found.connection.socket.(*poller.Socket)
+	}
+	return isPlain
+}
+
+// findResponse returns nil unless writer is, or wraps, a response of this package.
+func findResponse(writer http.ResponseWriter) *response {
 	for {
 		switch current := writer.(type) {
 		case *response:
-			current.isLastWrite = true
-			return
+			return current
 		case interface{ Unwrap() http.ResponseWriter }:
 			writer = current.Unwrap()
 		default:
-			return
+			return nil
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/api/http1"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
@@ -31,8 +32,8 @@ type readCall struct {
 	run         func(context.Context, format.Writer) error
 }
 
-// registerReadRoutes takes a function that returns the readings floor of retention.
-func registerReadRoutes(routes *routeTable, service *query.Service, getReadingsFloor func() int64) {
+// registerReadRoutes takes a function that returns the readings floor of retention. textCache may be nil.
+func registerReadRoutes(routes *routeTable, service *query.Service, textCache *format.TextCache, getReadingsFloor func() int64) {
 	for _, endpoint := range []struct {
 		path           string
 		prepare        func(*query.Service, *readParameters, *readCall)
@@ -59,6 +60,9 @@ func registerReadRoutes(routes *routeTable, service *query.Service, getReadingsF
 					return err
 				}
 				call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision(), Compressor: compressor}}
+				if http1.SupportsZeroCopy(response) {
+					call.table.TextCache = textCache
+				}
 				if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {
 					call.request.Range.Max = parameters.now.Add(query.ClockSlack).UnixNano() - 1
 				}

@@ -24,7 +24,7 @@ import (
 func startReadServer(t *testing.T) (*querytest.Cluster, string) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 4, AllowsPeerReads: true})
 	var table routeTable
-	registerReadRoutes(&table, cluster.Services[0], func() int64 { return row.AllTime.Min })
+	registerReadRoutes(&table, cluster.Services[0], nil, func() int64 { return row.AllTime.Min })
 	registerPrometheusRoutes(&table, cluster.Services[0], func() (store.Floors, store.Directions) { return store.Floors{}, "" })
 	mux := http.NewServeMux()
 	for _, registered := range table.routes {
@@ -205,7 +205,7 @@ func BenchmarkFarmLatest(b *testing.B) {
 		cluster.Write(querytest.MakeKey("_measurement", "turbine", "farm", "f001", "turbine", fmt.Sprint("t00", turbine)), 1.7e18, fields...)
 	}
 	var table routeTable
-	registerReadRoutes(&table, cluster.Services[0], func() int64 { return row.AllTime.Min })
+	registerReadRoutes(&table, cluster.Services[0], nil, func() int64 { return row.AllTime.Min })
 	handler := table.routes[slices.IndexFunc(table.routes, func(candidate route) bool { return candidate.pattern == "GET /api/v1/latest" })].handler
 	b.ReportAllocs()
 	for b.Loop() {

@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/api/console"
 	"github.com/juniper-grid/sensorlog/internal/api/http1"
 	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/replication/transport"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/poller"
@@ -25,6 +26,7 @@ type Server struct {
 	node                     *node.Node
 	access                   *accessControl
 	slowWriters, slowReaders *slowClients
+	textCache                *format.TextCache
 	server                   *http1.Server
 	handler                  atomic.Pointer[http.Handler]
 	failure                  chan error
@@ -43,6 +45,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.slowWriters = newSlowClients(config.Memory, memory.Writes)
 	s.slowReaders = newSlowClients(config.Memory, memory.Queries)
+	s.textCache = format.NewTextCache(config.Memory, n.Registry)
 	listener = poller.NewListener(listener, poller.Deferrable)
 	if config.HTTPTLS != nil {
 		listener = transport.NewTLSListener(listener, config.HTTPTLS)
@@ -92,7 +95,7 @@ func (s *Server) buildRoutes() *routeTable {
 	registerTieringRoutes(routes, s.node.Tiering)
 	registerBackupRoutes(routes, s.node)
 	registerWriteRoutes(routes, s.node.Writer)
-	registerReadRoutes(routes, s.node.Queries, s.node.Retention.ReadingsFloor)
+	registerReadRoutes(routes, s.node.Queries, s.textCache, s.node.Retention.ReadingsFloor)
 	registerChangesRoutes(routes, &changesHandler{service: s.node.Queries, clusterID: s.node.Writer.Cluster().ID, stopping: s.stopping, access: s.access})
 	registerPrometheusRoutes(routes, s.node.Queries, s.node.Retention.LoadSettings)
 	registerInfluxQLRoutes(routes, s.node.Queries, s.node.Retention, s.access.checkRequest)

@@ -26,8 +26,8 @@ const (
 	// defaultMaxHeldBytes bounds the pages that a cursor holds in memory and in a temporary file.
 	// It applies only where a prefixFilter can take over, and the client gains from an earlier start.
 	defaultMaxHeldBytes = 32 << 20
-	// batchSliceReadings is how much of a pages.LatestBatch the consumer gets in one turn on a core.
-	batchSliceReadings = 4096
+	// batchSliceReadings is how much of a pages.LatestBatch the consumer gets in one turn on a core, as one pages.LatestRun.
+	batchSliceReadings = 8192
 )
 
 var errNotResumable = errors.New("a part that cannot be resumed was too large to hold back")

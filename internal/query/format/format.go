@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/sys/zerocopy"
 )
 
 // KindMissing marks a cell without a value in a column passed to WriteRows.
@@ -35,6 +36,8 @@ type Table struct {
 	ComputeBinCenter func(int64) float64
 	// Compressor, unless nil, compresses each piece that the sink gets. The writer gives it hints.
 	Compressor *gzipstream.Encoder
+	// TextCache, unless nil, supplies the JSON of latest readings. It gains only if the sink sends a zerocopy.Buffer without a copy.
+	TextCache *TextCache
 }
 
 // Column is a numeric column.
@@ -86,7 +89,7 @@ func NewLatestVisitor(writer Writer) query.LatestVisitor {
 	return func(readings *query.LatestReadings) error { return readings.VisitSeries(visit) }
 }
 
-// A Sink receives the bytes of a result, in pieces of at least 512 KiB but for the last.
+// A Sink receives the bytes of a result, in pieces. It gets the first one once 512 KiB, or all, are known.
 type Sink = func(data []byte, isLast bool) error
 
 // Format is one output format.
@@ -131,9 +134,10 @@ const flushBytes = 512 << 10
 
 // output buffers the bytes of a result. Writers append to buffer directly.
 type output struct {
-	sink    Sink
-	buffer  []byte
-	scratch jsonScratch
+	sink     Sink
+	hasPiece bool // The sink has been called.
+	buffer   []byte
+	scratch  jsonScratch
 }
 
 var outputPool = sync.Pool{New: func() any { return &output{} }}
@@ -142,9 +146,34 @@ func (o *output) flushIfFull() error {
 	if len(o.buffer) < flushBytes {
 		return nil
 	}
+	return o.flush()
+}
+
+func (o *output) flush() error {
 	data := o.buffer
-	o.buffer = o.buffer[:0]
+	o.buffer, o.hasPiece = o.buffer[:0], true
+	if len(data) == 0 {
+		return nil
+	}
 	return o.sink(data, false)
+}
+
+// writeBuffer writes text without its first skippedBytes. The sink gets the extents themselves, unless the result is still short.
+func (o *output) writeBuffer(text *zerocopy.Buffer, skippedBytes int) (err error) {
+	isShort := !o.hasPiece && len(o.buffer)+text.SizeBytes-skippedBytes < flushBytes
+	if !isShort {
+		err = o.flush()
+	}
+	for _, extent := range text.Extents {
+		data := extent[min(skippedBytes, len(extent)):]
+		skippedBytes -= len(extent) - len(data)
+		if isShort {
+			o.buffer = append(o.buffer, data...)
+		} else if err == nil {
+			err = o.sink(data, false)
+		}
+	}
+	return err
 }
 
 func (o *output) Write(data []byte) (int, error) {
@@ -157,7 +186,7 @@ func (o *output) Finish() error { return o.sink(o.buffer, true) }
 func (o *output) Close() {
 	if cap(o.buffer) <= 2*flushBytes {
 		o.sink, o.scratch.printer.Compressor = nil, nil
-		o.buffer = o.buffer[:0]
+		o.buffer, o.hasPiece = o.buffer[:0], false
 		outputPool.Put(o)
 	}
 }

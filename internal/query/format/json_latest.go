@@ -115,27 +115,44 @@ func (p *SeriesPrinter) joinBlock(dst, names []byte, count int) (extended, remai
 	return dst, names
 }
 
+// seriesSeparator precedes each series but the first.
+const seriesSeparator = ",\n"
+
 // writeLatest writes complete series.
 func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
-	const separator = ",\n"
+	if readings.Run != nil && w.table.TextCache != nil && w.table.Compressor == nil {
+		if text := w.table.TextCache.acquireText(readings.Run, w.table.Precision, w.appendSource); text != nil {
+			defer text.Release()
+			readings.Run.Claim()
+			if readings.FirstOrdinal == 1 {
+				return w.writeBuffer(text, len(seriesSeparator))
+			}
+			return w.writeBuffer(text, 0)
+		}
+	}
+	if readings.FirstOrdinal == 1 { // The first separator is written over the start of the answer, which is then restored.
+		w.buffer = w.appendSource(w.buffer[:len(jsonStart)-len(seriesSeparator)], readings)
+		copy(w.buffer, jsonStart)
+	} else {
+		w.buffer = w.appendSource(w.buffer, readings)
+	}
+	return w.flushIfFull()
+}
+
+// appendSource appends each series after a separator. The text depends only on readings and on the table's precision.
+func (w *jsonWriter) appendSource(dst []byte, readings *query.LatestReadings) []byte {
 	printer := &w.printer
 	layout := printer.ResetLayout()
-	layout.BeforeName = append(layout.BeforeName, separator+`{"labels":{"`+row.FieldLabel+`":"`...)
+	layout.BeforeName = append(layout.BeforeName, seriesSeparator+`{"labels":{"`+row.FieldLabel+`":"`...)
 	layout.AfterName = append(append(append(layout.AfterName, '"'), w.labels.printKey(readings.Key)...), `},"timestamps":[`...)
 	layout.BeforeValue = append(layout.BeforeValue, `],"values":[`...)
 	layout.AfterValue = append(layout.AfterValue, "]}"...)
 	names := printer.beginSource(readings.Names)
-	if readings.FirstOrdinal == 1 { // The first separator is written over the start of the answer, which is then restored.
-		w.buffer = w.buffer[:len(jsonStart)-len(separator)]
-	}
 	for start := 0; start < len(readings.Timestamps); start += blockValues {
 		end := min(start+blockValues, len(readings.Timestamps))
 		printer.timestamps.printTimestamps(readings.Timestamps[start:end], &w.table)
 		printer.values.printValues(&readings.Values, start, end)
-		w.buffer, names = printer.appendBlock(w.buffer, names, readings.Timestamps[start:end])
+		dst, names = printer.appendBlock(dst, names, readings.Timestamps[start:end])
 	}
-	if readings.FirstOrdinal == 1 {
-		copy(w.buffer, jsonStart)
-	}
-	return w.flushIfFull()
+	return dst
 }

@@ -8,14 +8,10 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
-	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 )
 
-const (
-	// maxPooledBatchReadings bounds the batches that latestBatchPool keeps.
-	maxPooledBatchReadings = 1 << 16
-	maxPrefetchedNameBytes = 4 << 10
-)
+// maxPooledBatchReadings bounds the batches that latestBatchPool keeps.
+const maxPooledBatchReadings = 1 << 16
 
 // BatchSink is the Sink of a query that its own node coordinates.
 type BatchSink interface {
@@ -92,9 +88,8 @@ func (b *LatestBatch) AddRow(key []byte, readings *latest.Row) {
 // CountSources returns the number of sources that have a reading in b.
 func (b *LatestBatch) CountSources() int { return len(b.sources) }
 
-// readSource makes dst refer to the source with the given index.
-func (b *LatestBatch) readSource(dst *LatestReadings, index int) {
-	source := &b.sources[index]
+// readSource makes dst refer to source.
+func (b *LatestBatch) readSource(dst *LatestReadings, source *batchSource) {
 	dst.Key = b.text[source.keyStart:source.keyEnd]
 	dst.Names = viewNames(source.names)
 	dst.SharedNames = string(source.names)
@@ -110,27 +105,11 @@ func (e *Encoder) MoveBatch(batch *LatestBatch) error {
 	defer e.SetSource(e.key)
 	var source LatestReadings
 	for index := range batch.sources {
-		batch.readSource(&source, index)
+		batch.readSource(&source, &batch.sources[index])
 		e.SetSource(source.Key)
 		if err := e.AppendLatestRow(&latest.Row{Names: batch.sources[index].names, Timestamps: source.Timestamps, Values: source.Values}); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// VisitBatch visits the sources of batch from the index first on, until it has passed about maxReadings. It returns the index of the next one.
-func (d *Decoder) VisitBatch(batch *LatestBatch, first, maxReadings int) (next int, err error) {
-	for next = first; next < len(batch.sources) && maxReadings > 0 && err == nil; next++ {
-		if next+1 < len(batch.sources) { // Most sources have a list of their own, which no recent work has loaded.
-			names := batch.sources[next+1].names
-			prefetch.Bytes(unsafe.Pointer(unsafe.StringData(string(names))), min(len(names), maxPrefetchedNameBytes))
-		}
-		batch.readSource(&d.inPlace, next)
-		d.inPlace.FirstOrdinal = d.Series.Ordinal + 1
-		d.Series.Ordinal += len(d.inPlace.Timestamps)
-		maxReadings -= len(d.inPlace.Timestamps)
-		err = d.VisitLatest(&d.inPlace)
-	}
-	return next, err
 }

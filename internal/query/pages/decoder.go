@@ -23,6 +23,7 @@ type Decoder struct {
 	Series    Series
 	nameCount int            // Of latest.Names, within a page.
 	inPlace   LatestReadings // Its arrays lie in a LatestBatch.
+	run       LatestRun
 	*DecoderBuffers
 }
 

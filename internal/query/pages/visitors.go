@@ -48,6 +48,8 @@ type LatestReadings struct {
 	SharedNames string
 	Timestamps  []int64 // One per name, like Values.
 	Values      codec.Column
+	// Run, unless nil, starts with this source. A visitor may claim it, and then gets no further call for its sources.
+	Run *LatestRun
 }
 
 // A LatestVisitor is like a ReadingsVisitor, for latest readings.

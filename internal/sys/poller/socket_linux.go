@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/juniper-grid/sensorlog/internal/sys/runqueue"
+	"github.com/juniper-grid/sensorlog/internal/sys/zerocopy"
 )
 
 // bulkBytes is how much a Deferrable socket must have read between two waits, without a write, to be polled at once.
@@ -198,13 +200,20 @@ func (s *Socket) TryRead(dst []byte) (count int, err error) {
 func (s *Socket) Write(data []byte) (int, error) { return s.WriteVectors(data) }
 
 // WriteVectors writes the concatenation of vectors, usually with one system call. It may modify the list, but not the bytes.
+// It copies no part of a zerocopy.Buffer while there is a pipe for it.
 func (s *Socket) WriteVectors(vectors ...[]byte) (writtenBytes int, err error) {
 	s.write.mutex.Lock()
 	defer s.write.mutex.Unlock()
 	runqueue.ShareIfDelayed()
 	s.limitSendBuffer(vectors)
+	var pipe *zerocopy.Pipe
+	if slices.ContainsFunc(vectors, zerocopy.Contains) {
+		if pipe = zerocopy.AcquirePipe(); pipe != nil {
+			defer pipe.Release()
+		}
+	}
 	for {
-		count, err := s.TryWrite(vectors...)
+		count, err := s.tryWrite(vectors, pipe)
 		writtenBytes += count
 		if count > 0 || err != nil {
 			s.stallStart.Store(0)
@@ -256,14 +265,21 @@ func skipBytes(vectors [][]byte, count int) [][]byte {
 }
 
 // TryWrite returns the number of bytes of vectors that the socket took without blocking. It must not overlap a write.
-func (s *Socket) TryWrite(vectors ...[]byte) (count int, err error) {
+func (s *Socket) TryWrite(vectors ...[]byte) (count int, err error) { return s.tryWrite(vectors, nil) }
+
+// tryWrite sends through pipe, unless that is nil.
+func (s *Socket) tryWrite(vectors [][]byte, pipe *zerocopy.Pipe) (count int, err error) {
 	if s.write.isExpired.Load() {
 		return 0, s.wrapError("write", os.ErrDeadlineExceeded)
 	}
 	s.burstBytes.Store(0)
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
 		err = s.Control(func(descriptor int) (err error) {
-			count, err = unix.Writev(descriptor, vectors)
+			if pipe != nil {
+				count, err = pipe.Send(descriptor, vectors)
+			} else {
+				count, err = unix.Writev(descriptor, vectors)
+			}
 			return err
 		})
 	}

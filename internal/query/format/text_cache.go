@@ -1,0 +1,205 @@
+package format
+
+import (
+	"container/list"
+	"errors"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/juniper-grid/sensorlog/internal/query/pages"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+	"github.com/juniper-grid/sensorlog/internal/sys/zerocopy"
+)
+
+const (
+	// minCachedReadings is the size from which a run repays the system calls of a piece of its own.
+	minCachedReadings = 1024
+	// textCacheDivisor is the ratio of the capacity of the node's other caches to that of a TextCache.
+	textCacheDivisor = 4
+	// textHeadroomBytes is the memory that eviction keeps free for the texts that are being printed.
+	textHeadroomBytes = 4 * zerocopy.PageBytes
+	// textIdleTime is how long an unused text is kept, at least. It is dropped within twice that time.
+	textIdleTime = 10 * time.Second
+	// Printing into new pages costs more than into a reused buffer. So a run is cached only if it was
+	// unchanged in minRepeatCount of its last eight queries.
+	minRepeatCount = 2
+	historyCount   = 1 << 14
+)
+
+var errNoTextMemory = errors.New("the text cache has no memory")
+
+// TextCache keeps the JSON text of runs of latest readings, in buffers that a socket sends without a copy. Panels ask for a farm
+// more often than its gateway writes. Every query still reads the store, and gets a text only if that has exactly its readings.
+// A TextCache is safe for concurrent use.
+type TextCache struct {
+	budget                    *memory.Budget
+	pool                      zerocopy.Pool
+	printedBytes, reusedBytes prometheus.Counter
+
+	mutex             sync.Mutex
+	elements          map[textKey]*list.Element
+	entries           list.List // Of *cachedText, the least recently used one first.
+	isExpiryScheduled bool
+	// histories is indexed by a hash of the key. A collision only misjudges which runs repeat.
+	histories [historyCount]runHistory
+}
+
+type runHistory struct {
+	checksum uint32 // Of the last query.
+	repeats  uint8  // One bit per query, set if it had the checksum of the previous one.
+}
+
+// textKey identifies the series of a run, so that the text of new readings replaces that of the old ones.
+type textKey struct {
+	run       uint64
+	precision int64
+}
+
+type cachedText struct {
+	key         textKey
+	fingerprint pages.RunFingerprint
+	text        *zerocopy.Buffer
+	lastUse     time.Time
+}
+
+// NewTextCache returns an empty cache whose capacity follows that of the caches of budget.
+func NewTextCache(budget *memory.Budget, registerer prometheus.Registerer) *TextCache {
+	factory := promauto.With(registerer)
+	sentBytes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "sensorlog_query_text_cache_bytes_total", Help: "JSON text of latest readings that was printed into the text cache, or reused from it.",
+	}, []string{"origin"})
+	c := &TextCache{
+		budget: budget, elements: map[textKey]*list.Element{},
+		printedBytes: sentBytes.WithLabelValues("printed"), reusedBytes: sentBytes.WithLabelValues("reused"),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_text_cache_memory_bytes", Help: "Memory of the text cache, which is outside the Go heap."},
+		func() float64 { return float64(c.pool.SizeBytes()) })
+	return c
+}
+
+// acquireText returns the concatenation of what appendSource prints for the sources of run, which the caller must release.
+// It returns nil if the run is too short or rarely repeats, or if there is no memory.
+func (c *TextCache) acquireText(run *pages.LatestRun, precision int64, appendSource func([]byte, *pages.LatestReadings) []byte) *zerocopy.Buffer {
+	limitBytes := c.budget.CacheCapacityBytes() / textCacheDivisor
+	if run.CountReadings() < minCachedReadings || limitBytes < 2*textHeadroomBytes {
+		return nil
+	}
+	entry := &cachedText{key: textKey{run.ComputeKey(), precision}}
+	run.ComputeFingerprint(&entry.fingerprint)
+	isRepeating := c.recordQuery(entry)
+	if text := c.findText(entry); text != nil {
+		c.reusedBytes.Add(float64(text.SizeBytes))
+		return text
+	}
+	if !isRepeating {
+		return nil
+	}
+	c.evictWhile(func(*cachedText) bool { return c.pool.SizeBytes() > limitBytes-textHeadroomBytes })
+	builder := c.pool.NewBuilder(limitBytes)
+	if cap(builder.AvailableBuffer()) == 0 {
+		builder.Finish().Release()
+		return nil
+	}
+	_ = run.VisitSources(func(readings *pages.LatestReadings) error { // Finish reports the failure.
+		if !builder.Append(appendSource(builder.AvailableBuffer(), readings)) {
+			return errNoTextMemory
+		}
+		return nil
+	})
+	if entry.text = builder.Finish(); entry.text != nil {
+		c.printedBytes.Add(float64(entry.text.SizeBytes))
+		c.insertEntry(entry)
+	}
+	return entry.text
+}
+
+// recordQuery reports whether the run of requested is worth caching.
+func (c *TextCache) recordQuery(requested *cachedText) (isRepeating bool) {
+	checksum := requested.fingerprint.ComputeChecksum()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	history := &c.histories[requested.key.run%historyCount]
+	history.repeats <<= 1
+	if history.checksum == checksum {
+		history.repeats |= 1
+	}
+	history.checksum = checksum
+	return bits.OnesCount8(history.repeats) >= minRepeatCount
+}
+
+// findText returns a new reference to the text with the key and the fingerprint of requested, or nil. It drops an outdated one.
+func (c *TextCache) findText(requested *cachedText) *zerocopy.Buffer {
+	c.mutex.Lock()
+	element := c.elements[requested.key]
+	if element == nil {
+		c.mutex.Unlock()
+		return nil
+	}
+	entry := element.Value.(*cachedText)
+	if !entry.fingerprint.Equal(&requested.fingerprint) {
+		c.removeAndUnlock(element)
+		return nil
+	}
+	defer c.mutex.Unlock()
+	entry.lastUse = time.Now()
+	c.entries.MoveToBack(element)
+	entry.text.Retain()
+	return entry.text
+}
+
+func (c *TextCache) insertEntry(entry *cachedText) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isExpiryScheduled {
+		c.scheduleExpiry()
+	}
+	if c.elements[entry.key] == nil { // Otherwise a concurrent query has printed the run too.
+		entry.text.Retain()
+		entry.lastUse = time.Now()
+		c.elements[entry.key] = c.entries.PushBack(entry)
+	}
+}
+
+// removeAndUnlock releases the text after the mutex, since that may take a system call.
+func (c *TextCache) removeAndUnlock(element *list.Element) {
+	entry := c.entries.Remove(element).(*cachedText)
+	delete(c.elements, entry.key)
+	c.mutex.Unlock()
+	entry.text.Release()
+}
+
+// evictWhile removes the least recently used entry while that satisfies mustEvict.
+func (c *TextCache) evictWhile(mustEvict func(*cachedText) bool) {
+	for {
+		c.mutex.Lock()
+		oldest := c.entries.Front()
+		if oldest == nil || !mustEvict(oldest.Value.(*cachedText)) {
+			c.mutex.Unlock()
+			return
+		}
+		c.removeAndUnlock(oldest)
+	}
+}
+
+// scheduleExpiry requires the mutex.
+func (c *TextCache) scheduleExpiry() {
+	c.isExpiryScheduled = true
+	time.AfterFunc(textIdleTime, func() { c.expireTexts(time.Now().Add(-textIdleTime)) })
+}
+
+// expireTexts drops the texts that were last used before cutoff, and repeats itself while there are others.
+func (c *TextCache) expireTexts(cutoff time.Time) {
+	c.evictWhile(func(entry *cachedText) bool { return entry.lastUse.Before(cutoff) })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries.Len() > 0 {
+		c.scheduleExpiry()
+		return
+	}
+	c.isExpiryScheduled = false
+	c.pool.ReleaseOpenPages()
+}

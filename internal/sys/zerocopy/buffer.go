@@ -1,0 +1,188 @@
+// Package zerocopy provides immutable buffers that a TCP socket sends without allocating, zeroing and filling kernel pages.
+//
+// A socket keeps references to the pages of a buffer, and nothing tells when the last one ends: on loopback, or behind a proxy that
+// splices, that is after the acknowledgment. So no byte is ever overwritten. A released page is unmapped, and the kernel frees it
+// with its last reference. That is cheap only for huge pages, so buffers share those. journal/answer-reuse.md has the measurements.
+package zerocopy
+
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+// PageBytes is the size of a huge page, and so the unit in which a Pool holds memory.
+const PageBytes = 2 << 20
+
+// Pool supplies the memory of buffers, outside the Go heap. It is safe for concurrent use, and its zero value is ready.
+type Pool struct {
+	mutex     sync.Mutex
+	pageCount int64
+	// openPages have unused bytes and no writer. The list has a reference to each.
+	openPages []*page
+}
+
+type page struct {
+	pool *Pool
+	// data has the written bytes as its length. Only the page's writer uses the field.
+	data           []byte
+	referenceCount atomic.Int32
+}
+
+func (p *page) release() {
+	if p.referenceCount.Add(-1) == 0 {
+		unmapPage(p.data[:PageBytes])
+		p.pool.unreservePage()
+	}
+}
+
+func (p *Pool) reservePage(limitBytes int64) (isReserved bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isReserved = (p.pageCount+1)*PageBytes <= limitBytes; isReserved {
+		p.pageCount++
+	}
+	return isReserved
+}
+
+func (p *Pool) unreservePage() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pageCount--
+}
+
+// SizeBytes returns the memory of all pages, which includes the released buffers that share a page with another.
+func (p *Pool) SizeBytes() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.pageCount * PageBytes
+}
+
+// ReleaseOpenPages frees the pages that only await further buffers.
+func (p *Pool) ReleaseOpenPages() {
+	for open := p.takeOpenPage(); open != nil; open = p.takeOpenPage() {
+		open.release()
+	}
+}
+
+func (p *Pool) takeOpenPage() (open *page) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if last := len(p.openPages) - 1; last >= 0 {
+		open, p.openPages = p.openPages[last], p.openPages[:last]
+	}
+	return open
+}
+
+// acquirePage returns a page with unused bytes, or nil.
+func (p *Pool) acquirePage(limitBytes int64) *page {
+	if open := p.takeOpenPage(); open != nil {
+		return open
+	}
+	if !p.reservePage(limitBytes) {
+		return nil
+	}
+	data := mapPage()
+	if data == nil {
+		p.unreservePage()
+		return nil
+	}
+	created := &page{pool: p, data: data[:0]}
+	created.referenceCount.Store(1)
+	return created
+}
+
+// Buffer is a sequence of bytes that never change. It is safe for concurrent use.
+type Buffer struct {
+	// Extents holds the bytes, and is valid until the last Release.
+	Extents   [][]byte
+	SizeBytes int
+
+	pages          []*page // One per extent.
+	referenceCount atomic.Int32
+}
+
+// Retain adds a reference to a buffer that still has one.
+func (b *Buffer) Retain() { b.referenceCount.Add(1) }
+
+// Release ends a reference.
+func (b *Buffer) Release() {
+	if b.referenceCount.Add(-1) == 0 {
+		for _, used := range b.pages {
+			used.release()
+		}
+	}
+}
+
+// Builder writes one Buffer. Its methods must not be called concurrently, and the last call must be Finish.
+type Builder struct {
+	pool       *Pool
+	limitBytes int64
+	buffer     *Buffer // Nil after a failure.
+	current    *page   // Nil or not full.
+}
+
+// NewBuilder starts a buffer, for which the pool may grow to limitBytes.
+func (p *Pool) NewBuilder(limitBytes int64) Builder {
+	builder := Builder{pool: p, limitBytes: limitBytes, buffer: &Buffer{}, current: p.acquirePage(limitBytes)}
+	builder.buffer.Retain()
+	return builder
+}
+
+// AvailableBuffer returns an empty slice. Appending to it and passing the result to Append saves a copy.
+func (b *Builder) AvailableBuffer() []byte {
+	if b.current == nil {
+		return nil
+	}
+	return b.current.data[len(b.current.data):]
+}
+
+// Append adds data to the buffer. It reports false if there is no memory, now or in an earlier call.
+func (b *Builder) Append(data []byte) (isAppended bool) {
+	for len(data) > 0 && b.buffer != nil {
+		if b.current == nil {
+			b.current = b.pool.acquirePage(b.limitBytes)
+		}
+		if b.current == nil {
+			b.buffer.Release()
+			b.buffer = nil
+		} else {
+			data = data[b.fillPage(data):]
+		}
+	}
+	return b.buffer != nil
+}
+
+// fillPage appends as much of data as fits in the current page.
+func (b *Builder) fillPage(data []byte) (count int) {
+	buffer, current := b.buffer, b.current
+	start := len(current.data)
+	count = min(len(data), PageBytes-start)
+	current.data = current.data[:start+count]
+	if unsafe.SliceData(data) != &current.data[start] {
+		copy(current.data[start:], data)
+	}
+	if len(buffer.pages) == 0 || buffer.pages[len(buffer.pages)-1] != current {
+		current.referenceCount.Add(1)
+		buffer.pages = append(buffer.pages, current)
+		buffer.Extents = append(buffer.Extents, nil)
+	}
+	extent := &buffer.Extents[len(buffer.Extents)-1]
+	*extent = current.data[start-len(*extent) : start+count : start+count]
+	buffer.SizeBytes += count
+	if len(current.data) == PageBytes {
+		current.release()
+		b.current = nil
+	}
+	return count
+}
+
+// Finish returns the buffer with one reference, or nil if an Append has failed.
+func (b *Builder) Finish() *Buffer {
+	if b.current != nil {
+		b.pool.mutex.Lock()
+		defer b.pool.mutex.Unlock()
+		b.pool.openPages = append(b.pool.openPages, b.current)
+	}
+	return b.buffer
+}

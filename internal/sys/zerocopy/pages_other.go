@@ -1,0 +1,13 @@
+//go:build !linux
+
+package zerocopy
+
+// Contains reports false, since only Linux has buffers.
+func Contains([]byte) bool { return false }
+
+// CountResidentBytes returns zero.
+func CountResidentBytes() int64 { return 0 }
+
+func mapPage() []byte { return nil }
+
+func unmapPage([]byte) {}

@@ -1,0 +1,53 @@
+package system
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/zerocopy/zerocopytest"
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+// TestRepeatedFarmPanelIsReusedUntilAWrite counts bytes, and so guards the text cache's gain without a clock.
+func TestRepeatedFarmPanelIsReusedUntilAWrite(t *testing.T) {
+	runInParallel(t)
+	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
+	var lines strings.Builder
+	for turbine := range 400 {
+		fmt.Fprintf(&lines, "turbine,farm=f,turbine=t%03d sensor_0=0.5", turbine)
+		for field := 1; field < 60; field++ {
+			fmt.Fprintf(&lines, ",sensor_%d=%d", field, turbine+field)
+		}
+		lines.WriteString(" 1000000000\n")
+	}
+	requireWrite(t, node, "", lines.String(), http.StatusNoContent)
+	readPanel := func() string {
+		answer, err := node.Get("/api/v1/latest?match[]=" + url.QueryEscape(`{farm="f"}`))
+		requireNoError(t, err)
+		return answer
+	}
+	const metric, repeatCount = `sensorlog_query_text_cache_bytes_total{origin="reused"`, 10
+	expected := readPanel()
+	lastValue := "0.5"
+	for round := range 5 {
+		startBytes := node.ReadMetric(metric)
+		for range repeatCount {
+			if actual := readPanel(); actual != expected {
+				t.Fatalf("round %d: the answer of %d bytes differs from the expected one of %d", round, len(actual), len(expected))
+			}
+		}
+		if answerCount := (node.ReadMetric(metric) - startBytes) / float64(len(expected)); round > 0 && answerCount < repeatCount-1.1 {
+			zerocopytest.SkipWithoutPages(t)
+			t.Errorf("round %d: the text of %.1f of %d equal answers was reused, expected that of all but the first", round, answerCount, repeatCount)
+		}
+		// A correction keeps the timestamp and the length of the text.
+		value := fmt.Sprintf("%d.5", round+1)
+		requireWrite(t, node, "", "turbine,farm=f,turbine=t222 sensor_0="+value+" 1000000000\n", http.StatusNoContent)
+		const prefix = `"t222"},"timestamps":[1000000000],"values":[`
+		expected = strings.Replace(expected, prefix+lastValue, prefix+value, 1)
+		lastValue = value
+	}
+}
