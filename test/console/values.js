@@ -1,10 +1,10 @@
 // Checks that the console shows no stale, partial or rounded figure as a true one. values_test.go writes the readings.
-// Usage: node values.js CHROMIUM URL TOKEN BASE_SECOND
+// Usage: node values.js CHROMIUM URL ADMIN_TOKEN SCOPED_TOKEN BASE_SECOND
 
 import assert from "node:assert/strict";
 import { chromium } from "playwright-core";
 
-const [executablePath, url, token, baseSecond] = process.argv.slice(2);
+const [executablePath, url, adminToken, scopedToken, baseSecond] = process.argv.slice(2);
 const base = Number(baseSecond) * 1000;
 const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-sync"] });
 const page = await browser.newPage({ viewport: { width: 1280, height: 860 } });
@@ -42,7 +42,7 @@ async function readLegend(fraction) {
 }
 
 async function callAPI(path, body) {
-  const response = await fetch(url + path, { method: "POST", body, headers: { Authorization: `Bearer ${token}` } });
+  const response = await fetch(url + path, { method: "POST", body, headers: { Authorization: `Bearer ${adminToken}` } });
   assert.ok(response.ok, await response.text());
 }
 
@@ -53,7 +53,7 @@ async function checkWrongToken() {
   try {
     await waitForText("The token is unknown");
   } finally {
-    await page.getByLabel("Token").fill(token);
+    await page.getByLabel("Token").fill(scopedToken);
     await page.keyboard.press("Enter");
     await waitForText("Updated");
     await page.evaluate(() => {

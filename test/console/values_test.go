@@ -93,13 +93,20 @@ func TestConsoleShowsTrueValues(t *testing.T) {
 		t.Fatal(err)
 	}
 	writeLines(t, node.URL+"/api/v1/write", string(snappy.Encode(nil, remoteWrite)))
+	// The page has a scoped token. This reading would change its figures.
+	writeLines(t, node.URL+"/write?precision=s", fmt.Sprint("hidden,farm=a,turbine=hidden torque=900,power=900 ", base))
 	var output string
 	for _, arguments := range [][]string{{"retention", "set", "--readings", "90d", "--rollups", "10y", "--confirm"}, {"token", "create", "--role", "admin"}} {
 		if output, err = node.Run(arguments...); err != nil {
 			t.Fatalf("%v: %v\n%s", arguments, err, output)
 		}
 	}
-	script := exec.CommandContext(t.Context(), "node", "values.js", chromium, node.URL, regexp.MustCompile(`slt_\w+`).FindString(output), fmt.Sprint(base))
+	adminToken := regexp.MustCompile(`slt_\w+`).FindString(output)
+	scopedToken, err := node.Run("token", "create", "--role", "read", "--match", `{_measurement!="hidden"}`, "--token", adminToken)
+	if err != nil {
+		t.Fatal(err)
+	}
+	script := exec.CommandContext(t.Context(), "node", "values.js", chromium, node.URL, adminToken, strings.TrimSpace(scopedToken), fmt.Sprint(base))
 	script.Stdout, script.Stderr, script.SysProcAttr = t.Output(), t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	if err := script.Run(); err != nil {
 		t.Fatalf("values.js: %v", err)
