@@ -38,8 +38,10 @@ A second model tested the promises on real processes. Both losses below failed a
 
 | Fault | Fix |
 |---|---|
-| A copy of the cluster with `--grace 1s` removed the original's published list as expired, and then its objects | A name holds the end of its writer's grace period, in place of its creation time. A changed list is published at once, not after 10 minutes |
+| A copy of the cluster with `--grace 1s` removed the original's published list as expired, and then its objects | A name holds the end of its writer's grace period, in place of its creation time. It keeps an object too, until a list has it. Publishing each change at once was tried first, and slowed `tiering run` on 60 shards past 90 s on a busy machine |
 | The survivor of a forced recovery on an old disk had lost every object that was since rewritten. One deleted series rewrites all of them | It rebuilds the object from its stub and the blocks of the published replacement |
+| A failing job had its turn again before any other, so a damaged published list stopped all uploads (8 of 26,000 seeds) | The next job starts right after a failure |
+| Replicas without any rollups asked each other for final ones forever, which kept their copy of derived ones from giving up (1 of 26,000 seeds) | They ask only after that copy |
 | A listed object that was lost before the leader had its stub kept the local segments, the only copy, from being uploaded again | Such a listing covers nothing |
 
 Listing the replacement itself was rejected: after a merge it covers entries beyond the survivor's log, whose series IDs the survivor assigns anew. The stub has what is needed to cut it: each source's time range and fields.

@@ -56,7 +56,9 @@ func BenchmarkTieredHistory(b *testing.B) {
 	}
 	measureQueries("local")
 	runUntilSuccess(cluster, node, "tiering", "set", harness.TieringURL, "--after", "0s")
-	runUntilSuccess(cluster, node, "tiering", "run")
+	if output, err := exec.CommandContext(b.Context(), harness.Binary(b), "tiering", "run", "--url", node.URL).CombinedOutput(); err != nil {
+		b.Fatalf("uploading the history: %v: %s", err, output)
+	}
 	fmt.Printf("%.0f objects of %.0f bytes; %.0f bytes of stubs and %.0f of rollups; %.0f puts and %.0f reads\n", waitForMetric(cluster, node, "sensorlog_tiering_objects"),
 		node.ReadMetric(tieredBytesMetric), node.ReadMetric("sensorlog_tiering_stub_bytes"), node.ReadMetric("sensorlog_rollup_bytes"),
 		node.ReadMetric(`sensorlog_object_store_operations_total{operation="put"`), node.ReadMetric(objectReadsMetric))

@@ -33,7 +33,8 @@ const (
 //  2. A member of the group has its stub, or has yet to learn of its replacement. That member may lack the replacement's final rollups, and may survive a forced recovery.
 //  3. Another published list has it. That is how another history of the shard keeps its objects: the survivor of a forced recovery,
 //     or a copy of the cluster on old disks. A list expires after its publisher's grace period, unless it has an object that this log never had.
-//  4. It was never listed, and is of a later term, of another epoch, or within its uploader's grace period. Its listing may yet commit.
+//  4. It was never listed, and is of a later term or of another epoch. Its listing may yet commit.
+//  5. Its uploader's grace period has not passed. That uploader may be of another history, and has yet to publish it.
 //
 // Within one history, a wrong clock thus deletes nothing that a later read needs.
 type collection struct {
@@ -70,26 +71,14 @@ func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, se
 	if w.Now().Before(w.collectTime) && w.collectTerm == request.Term && w.collectSettings == settings || w.isDelayed(collectJobName) {
 		return nil
 	}
-	return w.newCollectJob(current, request, settings)
-}
-
-// choosePublishJob returns the collection that publishes a changed list before its time. Until then only their names keep the new objects.
-func (w *Worker) choosePublishJob(current *manifest.Version, request Request, settings Settings) job {
-	if w.publishedCount == len(current.Objects.History) || w.isDelayed(collectJobName) {
-		return nil
-	}
-	return w.newCollectJob(current, request, settings)
-}
-
-func (w *Worker) newCollectJob(current *manifest.Version, request Request, settings Settings) job {
 	return func(ctx context.Context) (*segment.Listing, error) {
 		c := &collection{Worker: w, current: current, request: request, settings: settings, now: w.Now(), history: current.Objects.History, ordinals: map[string]int{}}
 		if err := c.collectDirectories(ctx); err != nil {
 			return nil, fmt.Errorf("delete unused objects: %w", err)
 		}
-		if w.publishedCount = len(c.history); c.removalCount < maxRemovalCount {
+		if c.removalCount < maxRemovalCount {
 			w.collectSettings = settings
-			w.collectTime, w.collectTerm = c.now.Add(min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))), request.Term
+			w.collectTime, w.collectTerm = w.Now().Add(min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))), request.Term
 		}
 		return nil, nil
 	}
@@ -194,11 +183,14 @@ func (c *collection) addClaims(ctx context.Context, directory, fileName string, 
 	return nil
 }
 
-// isUnused reports whether rules 1 and 4 let an object be deleted.
+// isUnused reports whether rules 1, 4 and 5 let an object be deleted.
 func (c *collection) isUnused(url string, name objectName) bool {
+	if name.expirySeconds >= c.now.Unix() {
+		return false
+	}
 	ordinal, wasListed := c.ordinals[url]
 	if !wasListed {
-		return name.term <= c.request.Term && consensus.EpochOf(name.term) == consensus.EpochOf(c.request.Term) && name.expirySeconds < c.now.Unix()
+		return name.term <= c.request.Term && consensus.EpochOf(name.term) == consensus.EpochOf(c.request.Term)
 	}
 	if c.current.Objects.FindListing(url) != nil {
 		return false

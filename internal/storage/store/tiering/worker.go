@@ -94,7 +94,6 @@ type Worker struct {
 	collectSettings Settings
 	collectTerm     topology.Term
 	published       map[string]publication // By directory.
-	publishedCount  int                    // The number of listings in them.
 }
 
 // failure is the last error of a job, which is known by the URL of its input or else by its name.
@@ -177,7 +176,7 @@ func (w *Worker) chooseLeaderJob(current *manifest.Version, request Request) (na
 	if inputs := w.planExchange(current); inputs != nil {
 		return inputs[0].Listing.URL, func(ctx context.Context) (*segment.Listing, error) { return upload.exchangeObjects(ctx, inputs) }
 	}
-	return collectJobName, w.choosePublishJob(current, request, settings)
+	return "", nil
 }
 
 func (w *Worker) isDelayed(name string) bool {
