@@ -72,6 +72,7 @@ var tieringMutants = []mutant{
 		{"storage/store/tiering.go", " && !s.maintenance.planner.AwaitsPeerCopy(current)", ""},
 	}},
 	{"leader collects beside a pending listing", "simulation.TestUploadStaysWhileItsListingIsPending", false, []substitution{
-		{"storage/store/tiering/worker.go", "request.Term != 0 && !request.HasPendingListing && ", "request.Term != 0 && "},
+		{"storage/store/tiering/worker.go", "request.Term != 0 && !request.HasPendingListing && ",
+			"request.Term != 0 && (!request.HasPendingListing || w.chooseCollectJob(current, request, w.Node.Settings()) != nil) && "},
 	}},
 }

@@ -65,6 +65,7 @@ func BenchmarkTieredHistory(b *testing.B) {
 	measureQueries("tiered")
 
 	start, added := time.Now(), cluster.AddNode()
+	cluster.WaitUntil(added.Name+" is ready", added.CheckReady)
 	rollupBytes := waitForMetric(cluster, added, "sensorlog_rollup_bytes")
 	fmt.Printf("a new replica has %.0f bytes of rollups after %v, with %.0f reads of objects\n", rollupBytes, time.Since(start), added.ReadMetric(objectReadsMetric))
 }
