@@ -65,13 +65,18 @@ func (r *requestState) addResolvedRow(record *rowRecord, state *destinationState
 
 // finishLearning caches the IDs in resolvedGroups.
 func (r *requestState) finishLearning() {
-	isExpired := r.cache.learnGroups(r.resolvedGroups, time.Now())
+	r.cacheGroups(r.resolvedGroups)
+	clear(r.resolvedRows)
+	clear(r.resolvedGroups)
+}
+
+// cacheGroups caches the IDs of groups, each of which holds the rows of one spelling or none.
+func (r *requestState) cacheGroups(groups [][]resolvedRow) {
+	isExpired := r.cache.learnGroups(groups, time.Now())
 	if isExpired {
 		r.replaceCache()
 	}
 	r.writer.chargeSourceCache()
-	clear(r.resolvedRows)
-	clear(r.resolvedGroups)
 }
 
 // appendResolvedRows pairs the named rows of part with its resolution, and reports whether they agree in shape.

@@ -22,6 +22,8 @@ type lineParser struct {
 	line            int // The 1-based number of the current line.
 	stringLineCount int // The number of newlines in the strings of the current line.
 
+	mayPrefetch bool // It is cleared by prefetchSources.
+
 	lookaheads   [lookaheadLines]lookahead
 	scan         fieldScan
 	previousHash uint64 // Half of the previous line's sourceHash.
@@ -49,10 +51,18 @@ func (p *lineParser) parseLines(text paddedText) error {
 	p.text = text
 	p.scan.text = text
 	p.line = 1
+	p.mayPrefetch = p.request.mayPrefetchSources()
 	defer p.dropReferences()
 	position := len(text) - len(bytes.TrimPrefix(text, byteOrderMark))
 	for position < len(text) {
-		for index := range p.lookUpSources(position) {
+		count := p.lookUpSources(position)
+		if p.needsPrefetch(count) {
+			if err := p.prefetchSources(position); err != nil {
+				return err
+			}
+			count = p.lookUpSources(position)
+		}
+		for index := range count {
 			if p.lookaheads[index].start < position { // It was in a string.
 				continue
 			}

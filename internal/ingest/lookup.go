@@ -28,6 +28,8 @@ type sourceLookup struct {
 	// previous is the entry of the last line. mispredictionCount is of the last round, which may be another request's.
 	previous           entryNumber
 	mispredictionCount int
+	// hasMiss means that some source of the last round is not cached.
+	hasMiss bool
 }
 
 // findSources looks up the first count hashes.
@@ -38,6 +40,7 @@ func (r *requestState) findSources(count int) {
 		cache.prefetchEntries(l.hashes[:count])
 	}
 	l.mispredictionCount = 0
+	l.hasMiss = false
 	lastNumber := entryNumber(cache.lastNumber.Load())
 	// Both are loaded after lastNumber, so they have its entry. A layout that is newer is a miss.
 	chunks := *cache.chunks.Load()
@@ -64,6 +67,7 @@ func (r *requestState) findSources(count int) {
 		source := &l.sources[index]
 		source.layout = nil
 		if l.previous == 0 || int(uint32(target)) >= len(layouts) {
+			l.hasMiss = true
 			continue
 		}
 		if location != previousLocation || destination == noDestination {

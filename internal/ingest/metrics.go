@@ -80,9 +80,9 @@ func newMetrics(writer *Writer) *metrics {
 // countWritten accounts for a batch whose valid lines are persisted.
 func (m *metrics) countWritten(protocol Protocol, r *requestState) {
 	m.readings[protocol].Add(float64(r.readingCount))
-	if len(r.namedHashes) > 0 {
+	if len(r.namedHashes)+r.prefetchedSourceCount > 0 {
 		m.namedRows.Add(float64(len(r.namedHashes) - r.numberedRowCount))
-		m.lookedUpRows.Add(float64(r.numberedRowCount))
+		m.lookedUpRows.Add(float64(r.numberedRowCount + r.prefetchedSourceCount))
 	}
 	if r.isBackfill() {
 		m.backfill.Add(float64(r.readingCount))

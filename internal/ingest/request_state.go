@@ -54,6 +54,10 @@ type requestState struct {
 	namedHashes []sourceHash
 	// numberedRowCount is the number of the rows with namedHashes that a lookup has numbered.
 	numberedRowCount int
+	// prefetchedSourceCount is the number of spellings whose IDs a prefetch has returned.
+	prefetchedSourceCount int
+	// hasOnlyNewSources means that a prefetch has asked for all uncached sources, so a lookup would find nothing.
+	hasOnlyNewSources bool
 	// directoryEpoch is that of every destination.
 	directoryEpoch      sharding.DirectoryEpoch
 	destinations        []destinationState
@@ -269,6 +273,8 @@ func (r *requestState) resetRows() {
 	r.records = r.records[:0]
 	r.namedHashes = r.namedHashes[:0]
 	r.numberedRowCount = 0
+	r.prefetchedSourceCount = 0
+	r.hasOnlyNewSources = false
 	r.rejections = rejections{}
 	r.readingCount = 0
 	r.fragmentCount = 0

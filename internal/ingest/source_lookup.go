@@ -40,6 +40,9 @@ func (r *requestState) lookUpUncachedSources() error {
 	if len(r.namedHashes) == 0 || !r.writer.config.Format.Allows(topology.Format6) {
 		return nil
 	}
+	if r.hasOnlyNewSources {
+		return r.reenterWindow(int(sumCommandBytes(r.parts)))
+	}
 	var lookups []partLookup
 	var requests []replica.Part
 	stalls := r.flow.loadStalls()
@@ -54,24 +57,10 @@ func (r *requestState) lookUpUncachedSources() error {
 	if len(lookups) == 0 {
 		return nil
 	}
-	r.slot.Release()
-	if !r.windowSlot.IsHeld() && !r.isBackfill() { // It has waited for the directory.
-		if err := r.enterWindow(int(sumCommandBytes(r.parts))); err != nil {
-			return err
-		}
+	isOverloaded, err := r.sendLookups(requests, int(sumCommandBytes(r.parts)))
+	if err != nil {
+		return err
 	}
-	// A lookup is optional, so it leaves the request its minCommitTime. While writes queue it is not:
-	// each would be too late for one, and its names would make the queue longer.
-	deadline := r.deadline.Add(-minCommitTime)
-	isRequired := r.hasQueued || r.flow.window.IsShedding(admission.LiveWrite)
-	if isRequired {
-		deadline = r.findStepDeadline()
-	}
-	if time.Until(deadline) < minLookupTime {
-		return r.acquireSlot()
-	}
-	r.writer.config.Engine.Write(requests, deadline, r.isBackfill())
-	isOverloaded := !time.Now().Before(deadline) && (isRequired || r.flow.window.IsShedding(admission.LiveWrite))
 	slotErr := r.acquireSlot()
 	r.beginLearning()
 	for index := range lookups {
@@ -90,6 +79,39 @@ func (r *requestState) lookUpUncachedSources() error {
 		return ErrQueueFull
 	}
 	return slotErr
+}
+
+// reenterWindow follows a possible wait for the directory, during which the write window did not count the request.
+func (r *requestState) reenterWindow(sizeBytes int) error {
+	if r.windowSlot.IsHeld() || r.isBackfill() {
+		return nil
+	}
+	r.slot.Release()
+	return r.enterWindow(sizeBytes)
+}
+
+// findLookupDeadline leaves the request its minCommitTime, since a lookup is optional. While writes queue it is not:
+// each would be too late for one, and its names would make the queue longer.
+func (r *requestState) findLookupDeadline() (deadline time.Time, isRequired bool) {
+	if r.hasQueued || r.flow.window.IsShedding(admission.LiveWrite) {
+		return r.findStepDeadline(), true
+	}
+	return r.deadline.Add(-minCommitTime), false
+}
+
+// sendLookups releases the request's core, and gives requests their outcomes unless too little time is left.
+// isOverloaded means that they have timed out while writes queue. sizeBytes is the request's size in the write window.
+func (r *requestState) sendLookups(requests []replica.Part, sizeBytes int) (isOverloaded bool, err error) {
+	r.slot.Release()
+	if err := r.reenterWindow(sizeBytes); err != nil {
+		return false, err
+	}
+	deadline, isRequired := r.findLookupDeadline()
+	if time.Until(deadline) < minLookupTime {
+		return false, nil
+	}
+	r.writer.config.Engine.Write(requests, deadline, r.isBackfill())
+	return !time.Now().Before(deadline) && (isRequired || r.flow.window.IsShedding(admission.LiveWrite)), nil
 }
 
 func (r *requestState) hasUncachedSource(state *destinationState) bool {

@@ -35,6 +35,8 @@ func (l *lookup) answerRequest(request *lookupRequest, config *Config) *lookupRe
 		destination, found := l.table.findDestination(demand.Key)
 		if demand.Weight > 0 {
 			destination, found = l.table.assignKey(demand, config)
+		} else if !isReadDemand(demand) {
+			found = l.table.isAssigned(demand.Key)
 		}
 		reply.routes[index].Shard = sharding.NoShard
 		if found {

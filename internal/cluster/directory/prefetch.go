@@ -58,11 +58,11 @@ func (l *keyLog) listKeys(cursor keyCursor) (*lookupRequest, keyCursor) {
 
 // hasRead reports whether a read waits for the request.
 func (r *lookupRequest) hasRead() bool {
-	return len(r.farms) > 0 || slices.ContainsFunc(r.demands, func(demand sharding.Demand) bool { return demand.Weight == 0 })
+	return len(r.farms) > 0 || slices.ContainsFunc(r.demands, isReadDemand)
 }
 
 func (r *lookupRequest) hasWrite() bool {
-	return slices.ContainsFunc(r.demands, func(demand sharding.Demand) bool { return demand.Weight > 0 })
+	return slices.ContainsFunc(r.demands, func(demand sharding.Demand) bool { return !isReadDemand(demand) })
 }
 
 // answerWithPrefetch is answerRequest. The prefetch assigns nothing, since its demands have no weight.

@@ -19,6 +19,8 @@ func (c *Catalog) DescribeSources(keys iter.Seq[[]byte]) *row.Descriptions {
 	const sourceBytes, fieldBytes = 4, 4
 	described := &row.Descriptions{}
 	ordinalByNameID := map[uint32]uint32{}
+	// recentNames saves most lookups in ordinalByNameID. An ordinal is stored plus 1, so the zero value matches no name.
+	var recentNames [512]struct{ nameID, ordinal uint32 }
 	sizeBytes := 0
 	for key := range keys {
 		var source row.DescribedSource
@@ -43,7 +45,11 @@ func (c *Catalog) DescribeSources(keys iter.Seq[[]byte]) *row.Descriptions {
 			if nameID == droppedName || c.isFieldDropped(slot, field) {
 				continue
 			}
-			ordinal, isListed := ordinalByNameID[nameID]
+			recent := &recentNames[nameID%uint32(len(recentNames))]
+			ordinal, isListed := recent.ordinal-1, recent.nameID == nameID && recent.ordinal > 0
+			if !isListed {
+				ordinal, isListed = ordinalByNameID[nameID]
+			}
 			if !isListed {
 				ordinal = uint32(len(described.Names))
 				ordinalByNameID[nameID] = ordinal
@@ -54,6 +60,7 @@ func (c *Catalog) DescribeSources(keys iter.Seq[[]byte]) *row.Descriptions {
 					return described
 				}
 			}
+			recent.nameID, recent.ordinal = nameID, ordinal+1
 			source.Fields = append(source.Fields, row.DescribedField{Index: field, NameOrdinal: ordinal})
 		}
 		described.Sources = append(described.Sources, source)

@@ -1,0 +1,43 @@
+package directory
+
+import (
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+)
+
+// FindAssignedRoutes returns the route of each key for which ResolveRoutes would change nothing, and sharding.NoShard for the others.
+// So a node may ask before it has validated a line. It makes at most one attempt, after a call of beforeWait, and needs topology.Format6.
+func (r *Router) FindAssignedRoutes(keys []sharding.Key, deadline time.Time, beforeWait func()) ([]sharding.Route, error) {
+	demands := make([]sharding.Demand, len(keys))
+	for index, key := range keys {
+		demands[index].Key = key
+	}
+	reply, missing := r.searchCache(&lookupRequest{demands: r.distinguishWrites(demands)})
+	if missing.countKeys() == 0 {
+		return reply.listRoutes(), nil
+	}
+	if err := r.describeOutage(); err != nil {
+		return nil, err
+	}
+	beforeWait()
+	reply, err := r.completeReply(reply, missing, r.chooseCaller(), deadline)
+	if err != nil {
+		return nil, err
+	}
+	for index := range reply.routes {
+		if reply.routes[index].needsMark() {
+			reply.routes[index].Shard = sharding.NoShard
+		}
+	}
+	return reply.listRoutes(), nil
+}
+
+// isReadDemand distinguishes a read from FindAssignedRoutes, whose demands have the key of a write and no weight either.
+func isReadDemand(demand sharding.Demand) bool { return demand.Weight == 0 && demand.Farm == 0 }
+
+// isAssigned reports whether assignKey would change nothing for key.
+func (t *table) isAssigned(key sharding.Key) bool {
+	known := t.turbines[key.NameTurbine()]
+	return known.weight > 0 && t.isListed(key.Farm, known.Shard)
+}
