@@ -115,6 +115,10 @@ func (q *Queue) handleTimer() {
 func (r *Resource) expireLeases(now time.Duration) {
 	for priority := range priorityCount {
 		l := &r.lanes[priority]
+		for len(l.provisionalHolders) > 0 && now-l.provisionalHolders[0].since >= provisionalLease {
+			l.provisionalHolders[0].state = stateFree
+			l.removeHolder(l.provisionalHolders[0])
+		}
 		for index := 0; index < len(l.holders) && l.lease > 0 && now-l.holders[index].since >= l.lease; {
 			held := l.holders[index]
 			if r == r.queue.Cores && now-held.since < starvedLeaseDuration && r.queue.isStarved(now) {

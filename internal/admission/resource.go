@@ -23,6 +23,8 @@ const (
 	standingDelay = 500 * time.Millisecond
 	// serviceWeight is how much waiting makes up for one unit of service in the order of a priority's waiters.
 	serviceWeight = 4
+	// provisionalLease suffices to receive a body that has arrived. So slow uploads do not keep a resource idle.
+	provisionalLease = 10 * time.Millisecond
 )
 
 // ErrOverloaded is wrapped by every refusal.
@@ -65,6 +67,7 @@ type lane struct {
 	adaptedLimit float64
 
 	holders                           []*Slot // Oldest first.
+	provisionalHolders                []*Slot // Those of holders with Slot.IsProvisional.
 	waiters                           waiterHeap
 	heldCount, heldBytes, waiterCount atomic.Int64
 	// guaranteedFrom is the time from which one request may take a slot ahead of higher priorities.
@@ -221,11 +224,21 @@ func (l *lane) grantSlot(slot *Slot, now time.Duration) {
 	slot.state = stateHeld
 	slot.since = now
 	l.holders = append(l.holders, slot)
+	if slot.IsProvisional {
+		l.provisionalHolders = append(l.provisionalHolders, slot)
+	}
 	l.heldCount.Add(1)
 	l.heldBytes.Add(slot.SizeBytes)
 }
 
+func (l *lane) removeProvisional(slot *Slot) {
+	if index := slices.Index(l.provisionalHolders, slot); index >= 0 {
+		l.provisionalHolders = slices.Delete(l.provisionalHolders, index, index+1)
+	}
+}
+
 func (l *lane) removeHolder(slot *Slot) {
+	l.removeProvisional(slot)
 	index := slices.Index(l.holders, slot)
 	l.holders = slices.Delete(l.holders, index, index+1)
 	l.heldCount.Add(-1)

@@ -55,6 +55,8 @@ type Slot struct {
 	MayBlock bool
 	// SizeBytes counts in Resource.LoadHeldBytes. It must not change from Acquire to Release.
 	SizeBytes int64
+	// IsProvisional marks a holder that first waits for its client. Its slot expires after provisionalLease, unless it calls Confirm.
+	IsProvisional bool
 
 	lane    *lane // Not nil from Acquire to Release. Only the owner changes it.
 	ticket  *Ticket
@@ -83,6 +85,22 @@ func (s *Slot) Elapsed() time.Duration {
 		return 0
 	}
 	return s.lane.resource.queue.readClock() - s.since
+}
+
+// Confirm gives a provisional slot the lease of its resource. If the slot has expired, it releases it and reports false.
+func (s *Slot) Confirm() (isHeld bool) {
+	q := s.lane.resource.queue
+	q.mutex.Lock()
+	isHeld = s.state == stateHeld
+	if isHeld {
+		s.lane.removeProvisional(s)
+	}
+	s.IsProvisional = false
+	q.mutex.Unlock()
+	if !isHeld {
+		s.Release()
+	}
+	return isHeld
 }
 
 // Release ends the use of the resource, if there is one.

@@ -105,11 +105,17 @@ func rejectRequest(cause error) *Error {
 	return newError(Rejected, "%v; nothing was stored, send the batch again", cause)
 }
 
+// estimateWindowBytes returns the size of a request in the write window until it is submitted.
+func (f *flowControl) estimateWindowBytes(bodyBytes int64) int64 {
+	return min(bodyBytes/2, f.writeWindow.sizeBytes.Load()/preparedShareDivisor)
+}
+
 // enterWindow waits until the write window has room for a request whose body has bodyBytes.
 func (r *reservation) enterWindow(bodyBytes int) error {
 	now := time.Now()
 	remaining := r.deadline.Sub(now)
-	r.windowSlot.SizeBytes = min(int64(bodyBytes/2), r.flow.writeWindow.sizeBytes.Load()/preparedShareDivisor)
+	r.windowSlot.SizeBytes = r.flow.estimateWindowBytes(int64(bodyBytes))
+	r.windowSlot.IsProvisional = false
 	return r.acquire(r.flow.window, &r.windowSlot, now.Add(max(remaining-minCommitTime, min(minQueueTime, remaining/2))))
 }
 

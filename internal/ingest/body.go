@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/ingest/gunzip"
 )
 
@@ -45,7 +46,7 @@ func (r *reservation) checkClient() error {
 
 // receiveBody returns the decompressed body, with paddingBytes of spare capacity.
 // It sets the deadline, and on success the request holds a slot.
-func (r *reservation) receiveBody(request *Request) ([]byte, error) {
+func (r *requestState) receiveBody(protocol Protocol, request *Request) ([]byte, error) {
 	start := time.Now()
 	decompress, supported := decompressors[request.Encoding]
 	if !supported {
@@ -57,23 +58,30 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	if r.flow.refusesWrite(request.ContentLength) {
 		return nil, ErrQueueFull
 	}
+	reader, waited, err := r.waitBeforeUpload(protocol, request)
+	if err != nil {
+		return nil, err
+	}
 	expectedBytes := int(max(request.ContentLength, 0))
 	initialBytes := min(expectedBytes, firstUploadBytes)
 	if expectedBytes <= maxTrustedBytes && r.hasSpareMemory(2*expectedBytes) {
 		initialBytes = expectedBytes
 	}
-	body, err := r.readAll(request.Body, initialBytes, expectedBytes)
+	body, err := r.readAll(reader, initialBytes, expectedBytes)
 	if err != nil {
-		// The connection failed or timed out, so the client should send the batch again.
-		return nil, classifyError(err, Rejected, "the request body is incomplete")
+		return nil, classifyUploadError(err)
 	}
 	r.flow.recordBody(len(body))
 	r.receiveTime = time.Now()
 	elapsed := request.AccessDelay + r.receiveTime.Sub(start)
 	r.deadline = r.receiveTime.Add(requestTimeout - min(elapsed, max(request.AccessDelay, maxUploadDeduction)))
-	if err := r.enterWindow(len(body)); err != nil {
-		return nil, err
+	r.receiveTime = r.receiveTime.Add(-waited)
+	if !r.windowSlot.IsHeld() || !r.windowSlot.Confirm() {
+		if err := r.enterWindow(len(body)); err != nil {
+			return nil, err
+		}
 	}
+	r.ticket.Priority = admission.LiveWrite
 	r.hasQueued = time.Since(r.receiveTime) >= longQueueDelay
 	r.isAbandoned = request.IsAbandoned
 	if err := r.checkClient(); err != nil {
@@ -87,11 +95,16 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 		return body, nil
 	}
 	defer r.freeBuffer(body)
-	plain, err := decompress(r, body)
+	plain, err := decompress(&r.reservation, body)
 	if err != nil {
 		return nil, classifyError(err, Invalid, "the request body is not valid "+request.Encoding)
 	}
 	return plain, nil
+}
+
+// classifyUploadError tells the client of a connection that failed or timed out to send the batch again.
+func classifyUploadError(err error) *Error {
+	return classifyError(err, Rejected, "the request body is incomplete")
 }
 
 // classifyError gives err a class, unless it has one.

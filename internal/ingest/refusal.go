@@ -33,9 +33,12 @@ func (w *Writer) NewQueueCheck(protocol Protocol) func(bodyBytes int64) (isRefus
 	}
 }
 
+// hasRetryingClients reports whether refusals wait for a permit.
+func (f *flowControl) hasRetryingClients() bool { return f.waitingRefusalCount.Load() > 0 }
+
 // recordStartedWrite follows the admission of a write.
 func (f *flowControl) recordStartedWrite() {
-	if f.waitingRefusalCount.Load() > 0 {
+	if f.hasRetryingClients() {
 		f.addRefusalPermits(1)
 	} else {
 		f.addRefusalPermits(refusalsPerWrite)
@@ -82,7 +85,7 @@ func (f *flowControl) refusesWrite(bodyBytes int64) bool {
 	if bodyBytes >= 0 && bodyBytes < f.meanBodyBytes.Load()/smallWriteDivisor {
 		return false
 	}
-	if f.waitingRefusalCount.Load() > 0 && f.window.EstimateDelay(admission.LiveWrite) < retriedQueueDelay {
+	if f.hasRetryingClients() && f.window.EstimateDelay(admission.LiveWrite) < retriedQueueDelay {
 		return false
 	}
 	return f.window.Refuses(admission.LiveWrite)

@@ -18,7 +18,7 @@ type reservation struct {
 	ticket admission.Ticket
 	// The request's slots of a core, of the write window and of shardLoad.turn.
 	slot, windowSlot, shardSlot admission.Slot
-	// receiveTime is when the body had arrived.
+	// receiveTime is when the body had arrived, less its wait in waitBeforeUpload.
 	receiveTime, deadline time.Time
 	buffers               [][]byte
 	usedBytes             int64
@@ -26,6 +26,8 @@ type reservation struct {
 	minLimitBytes int64
 	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
 	lowPriorityBytes int64
+	// isDeferred means that it has waited for the write window behind cached requests.
+	isDeferred bool
 	// hasQueued means that it has waited for longQueueDelay before it was parsed.
 	hasQueued   bool
 	isAbandoned func() bool // Request.IsAbandoned.
@@ -143,6 +145,7 @@ func (r *reservation) releaseAll() {
 	r.hasFinishedInTime = false
 	r.ticket = admission.Ticket{}
 	r.isAbandoned = nil
+	r.isDeferred = false
 	for len(r.buffers) > 0 {
 		r.freeBuffer(r.buffers[0])
 	}

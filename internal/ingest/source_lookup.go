@@ -90,13 +90,13 @@ func (r *requestState) reenterWindow(sizeBytes int) error {
 	return r.enterWindow(sizeBytes)
 }
 
-// findLookupDeadline leaves the request its minCommitTime, since a lookup is optional. While writes queue it is not:
-// each would be too late for one, and its names would make the queue longer.
-func (r *requestState) findLookupDeadline() (deadline time.Time, isRequired bool) {
-	if r.hasQueued || r.flow.window.IsShedding(admission.LiveWrite) {
-		return r.findStepDeadline(), true
+// findLookupDeadline leaves the request its minCommitTime, since a lookup is optional. Once requests are delayed it is not:
+// each would be too late for one, and its names would add to the delay.
+func (r *requestState) findLookupDeadline() time.Time {
+	if time.Since(r.receiveTime) >= longQueueDelay || r.flow.window.IsShedding(admission.LiveWrite) {
+		return r.findStepDeadline()
 	}
-	return r.deadline.Add(-minCommitTime), false
+	return r.deadline.Add(-minCommitTime)
 }
 
 // sendLookups releases the request's core, and gives requests their outcomes unless too little time is left.
@@ -106,12 +106,12 @@ func (r *requestState) sendLookups(requests []replica.Part, sizeBytes int) (isOv
 	if err := r.reenterWindow(sizeBytes); err != nil {
 		return false, err
 	}
-	deadline, isRequired := r.findLookupDeadline()
+	deadline := r.findLookupDeadline()
 	if time.Until(deadline) < minLookupTime {
 		return false, nil
 	}
 	r.writer.config.Engine.Write(requests, deadline, r.isBackfill())
-	return !time.Now().Before(deadline) && (isRequired || r.flow.window.IsShedding(admission.LiveWrite)), nil
+	return !time.Now().Before(deadline) && (r.hasQueued || r.flow.window.IsShedding(admission.LiveWrite)), nil
 }
 
 func (r *requestState) hasUncachedSource(state *destinationState) bool {

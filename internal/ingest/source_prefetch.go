@@ -67,18 +67,26 @@ func (p *lineParser) needsPrefetch(count int) bool {
 func (p *lineParser) prefetchSources(position int) error {
 	r := p.request
 	p.mayPrefetch = false
+	// A gateway retries several batches at once. The others wait for the first one's prefetch, which has their sources too.
+	finished, firstHash := make(chan struct{}), r.lookup.hashes[0]
+	if running, isRunning := r.writer.runningPrefetches.LoadOrStore(firstHash, finished); !isRunning {
+		defer close(finished)
+		defer r.writer.runningPrefetches.Delete(firstHash)
+	} else if err := r.waitForPrefetch(running.(chan struct{})); err != nil {
+		return err
+	}
 	var prefetch sourcePrefetch
 	if err := p.collectUncachedSources(&prefetch, position); err != nil || len(prefetch.sources) == 0 {
 		return err
 	}
 	var routes []sharding.Route
 	if len(prefetch.routeKeys) > 0 {
-		deadline, _ := r.findLookupDeadline()
+		deadline := r.findLookupDeadline()
 		if time.Until(deadline) < minLookupTime {
 			return nil
 		}
 		var err error
-		if routes, err = r.writer.router.FindAssignedRoutes(prefetch.routeKeys, deadline, r.releaseSlots); err != nil {
+		if routes, err = r.writer.router.FindAssignedRoutes(prefetch.routeKeys, deadline, r.releaseForDirectory); err != nil {
 			return r.resumeParsing() // routeRows waits for the directory, unless every line is invalid.
 		}
 	}
@@ -98,6 +106,27 @@ func (p *lineParser) prefetchSources(position int) error {
 	}
 	r.hasOnlyNewSources = prefetch.isComplete && len(r.namedHashes) == 0
 	return r.resumeParsing()
+}
+
+// waitForPrefetch waits for another request's prefetch, for as long as a lookup may take.
+func (r *requestState) waitForPrefetch(finished <-chan struct{}) error {
+	r.releaseForDirectory()
+	select {
+	case <-finished:
+	case <-time.After(time.Until(r.findLookupDeadline())):
+	}
+	if err := r.reenterWindow(len(r.parser.text)); err != nil {
+		return err
+	}
+	return r.acquireSlot()
+}
+
+// releaseForDirectory is releaseSlots, but a deferred request keeps its slot of the write window, which holds up no live write.
+func (r *requestState) releaseForDirectory() {
+	r.slot.Release()
+	if !r.isDeferred {
+		r.windowSlot.Release()
+	}
 }
 
 // resumeParsing returns once the request holds a core.

@@ -99,6 +99,7 @@ type Writer struct {
 	router            *directory.Router
 	layout            sharding.Layout
 	requestStates     sync.Pool
+	runningPrefetches sync.Map // A channel that closes at the end, by the sourceHash of the first line.
 	rejectionLog      rejectionLog
 	metrics           *metrics
 }
@@ -184,7 +185,8 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(r
 	failure, _ := errors.AsType[*Error](err)
 	if failure == errAbandoned {
 		w.metrics.abandoned.Inc()
-	} else if failure != nil && failure.Class == Rejected && time.Since(start) < maxQueueDelay { // A later refusal has already slowed its client.
+	} else if failure != nil && failure.Class == Rejected && (time.Since(start) < maxQueueDelay || w.flow.hasRetryingClients()) {
+		// A later refusal has already slowed its client, unless that retries at once.
 		w.flow.paceRefusal(start)
 	}
 	w.metrics.countRequest(protocol, failure, time.Since(start))
@@ -202,7 +204,7 @@ func (w *Writer) runRequest(protocol Protocol, request *Request, write func(r *r
 	err := r.beginRequest(request)
 	if err == nil {
 		var body []byte
-		body, err = r.receiveBody(request)
+		body, err = r.receiveBody(protocol, request)
 		if err == nil {
 			err = write(r, body)
 		}

@@ -42,6 +42,13 @@ func moveToOneCore(t *testing.T, nodes []*harness.Node) {
 	}
 }
 
+func sumMetric(cluster *harness.Cluster, prefix string) (sum float64) {
+	for _, node := range cluster.Nodes {
+		sum += node.ReadMetric(prefix)
+	}
+	return sum
+}
+
 // The writes need a few percent of any core. The dashboards open one after another, and send their next query
 // as soon as they have an answer, so they would fill any core. Thus the outcome does not depend on the core's speed.
 func TestDashboardsDoNotStopTheWritesOfStarvedNodes(t *testing.T) {
@@ -53,14 +60,8 @@ func TestDashboardsDoNotStopTheWritesOfStarvedNodes(t *testing.T) {
 	end := time.Now()
 	writeHistory(t, cluster, end)
 	moveToOneCore(t, cluster.Nodes)
-	sumMetric := func(prefix string) (sum float64) {
-		for _, node := range cluster.Nodes {
-			sum += node.ReadMetric(prefix)
-		}
-		return sum
-	}
 	start := time.Now()
-	framesBefore, leaderStartsBefore := sumMetric(leaderQueryMetric), sumMetric("sensorlog_leader_starts_total")
+	framesBefore, leaderStartsBefore := sumMetric(cluster, leaderQueryMetric), sumMetric(cluster, "sensorlog_leader_starts_total")
 
 	stopWriters := startLiveWriters(t, cluster)
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
@@ -91,8 +92,8 @@ func TestDashboardsDoNotStopTheWritesOfStarvedNodes(t *testing.T) {
 	heavyClient.CloseIdleConnections()
 	stopWriters()
 
-	frameCount := sumMetric(leaderQueryMetric) - framesBefore
-	leaderStartCount := sumMetric("sensorlog_leader_starts_total") - leaderStartsBefore
+	frameCount := sumMetric(cluster, leaderQueryMetric) - framesBefore
+	leaderStartCount := sumMetric(cluster, "sensorlog_leader_starts_total") - leaderStartsBefore
 	t.Logf("%d queries were served and %d refused, with %v frames for leader queries and %v new leaders", servedCount.Load(), refusedCount.Load(), frameCount, leaderStartCount)
 	if limit := nodeCount * (leaderQueryBurstFrames + leaderQueryFramesPerSecond*time.Since(start).Seconds()); frameCount > limit || servedCount.Load() == 0 {
 		t.Errorf("leader queries took %v frames and %d queries were served, expected at most %.0f and at least 1", frameCount, servedCount.Load(), limit)

@@ -1,10 +1,14 @@
 package directory
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 )
+
+var errUnmarkedFarm = errors.New("a farm's first shard has not recorded the farm's shards")
 
 // FindAssignedRoutes returns the route of each key for which ResolveRoutes would change nothing, and sharding.NoShard for the others.
 // So a node may ask before it has validated a line. It makes at most one attempt, after a call of beforeWait, and needs topology.Format6.
@@ -25,10 +29,8 @@ func (r *Router) FindAssignedRoutes(keys []sharding.Key, deadline time.Time, bef
 	if err != nil {
 		return nil, err
 	}
-	for index := range reply.routes {
-		if reply.routes[index].needsMark() {
-			reply.routes[index].Shard = sharding.NoShard
-		}
+	if slices.ContainsFunc(reply.routes, func(answer routeAnswer) bool { return answer.needsMark() }) {
+		return nil, errUnmarkedFarm
 	}
 	return reply.listRoutes(), nil
 }
