@@ -92,7 +92,7 @@ func (c *Client) Changes(ctx context.Context, subscription Subscription) iter.Se
 		reader := &changeReader{Subscription: subscription, yield: yield, names: map[string]string{}}
 		var target *node
 		for attempt := 1; ; attempt++ {
-			startCursor := reader.Cursor
+			startCursor, startTime := reader.Cursor, time.Now()
 			err := c.cluster.prepareRead(ctx)
 			if err == nil {
 				target = c.cluster.selectNode(target)
@@ -101,7 +101,8 @@ func (c *Client) Changes(ctx context.Context, subscription Subscription) iter.Se
 			if err == nil || errors.Is(err, errLoopEnded) {
 				return
 			}
-			if reader.Cursor != startCursor {
+			// Without Follow, a shard that keeps failing must end the sequence, although the others advance the cursor.
+			if reader.Cursor != startCursor && (subscription.Follow || time.Since(startTime) > maxFeedSilence) {
 				attempt = 1
 			}
 			refusal, isAnswered := errors.AsType[*StatusError](err)

@@ -315,6 +315,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 		dashboards:       startDashboards(t, cluster, dashboard.Options{Seed: seed, Churn: hasChurn}),
 		retentionCommand: []string{"retention", "set", "--readings", "forever", "--confirm"},
 	}
+	verifySubscribers := startSubscribers(t, cluster, seed)
 	backups := newBackups(s.workload, s.dashboards)
 	requireAddedShardsUsed := func() {}
 	const episodesPerPlacementChange = 5
@@ -345,6 +346,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 	backups.verifyRestores(objects != nil)
 	finishDashboards(t, cluster, s.dashboards)
 	s.finishAndVerify()
+	verifySubscribers("reading", "deletion", "floor")
 	if !hasChurn {
 		requireRetainedReadings(cluster, floorYears[len(floorYears)-1])
 		return
