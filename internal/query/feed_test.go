@@ -205,14 +205,17 @@ func TestSnapshotResumesWithinASegment(t *testing.T) {
 	const turbineCount, rowCount = 12, 1000
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
 	fields := make([]row.NamedField, 40)
-	for turbine := range turbineCount {
-		for tick := range int64(rowCount) {
-			for index := range fields {
-				fields[index] = row.NamedField{Name: fmt.Sprint("f", index), Value: row.IntValue(tick)}
+	writeAll := func(value int64) {
+		for index := range fields {
+			fields[index] = row.NamedField{Name: fmt.Sprint("f", index), Value: row.IntValue(value)}
+		}
+		for turbine := range turbineCount {
+			for tick := range int64(rowCount) {
+				cluster.Write(querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), tick*feedDay/100, fields...)
 			}
-			cluster.Write(querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), tick*feedDay/100, fields...)
 		}
 	}
+	writeAll(0)
 	cluster.Compact()
 	subscriber := newFeedCopy(t, query.CursorSnapshot, `{__name__!=""}`)
 	subscriber.Follows = true
@@ -236,7 +239,9 @@ func TestSnapshotResumesWithinASegment(t *testing.T) {
 		if len(subscriber.log) > turbineCount*rowCount*len(fields)/2 {
 			t.Fatalf("one round has %d readings, expected at most half of the segment", len(subscriber.log))
 		}
-		writeFeedValue(cluster, "t0", "f0", 9*feedDay, floorDay)
+		if floorDay == 1 { // The first turbines have been sent, and the merged segment changes them.
+			writeAll(1)
+		}
 		cluster.ApplyEverywhere(store.EncodeRetention(floorDay*feedDay, floorDay*feedDay))
 		cluster.Compact()
 	}

@@ -22,6 +22,11 @@ type Resolver struct {
 
 // Update extends Matched by all matching series of c. After the first call, it tests only the sources that changed.
 func (r *Resolver) Update(ctx context.Context, c *Catalog) error {
+	return r.UpdateWithBudget(ctx, c, func(int) error { return nil })
+}
+
+// UpdateWithBudget is Update with the charge of SelectWithBudget. It does not modify a copy of r.
+func (r *Resolver) UpdateWithBudget(ctx context.Context, c *Catalog, charge func(testCount int) error) error {
 	var tested series.Set
 	var changedSlots []uint32
 	for slot, source := range c.listVisibleSources() {
@@ -42,7 +47,9 @@ func (r *Resolver) Update(ctx context.Context, c *Catalog) error {
 			return ctx.Err() == nil
 		}
 		if !r.hasRun {
-			c.Select([][]*labels.Matcher{matchers}, collect)
+			if err := c.SelectWithBudget([][]*labels.Matcher{matchers}, charge, collect); err != nil {
+				return err
+			}
 		} else if len(changedSlots) > 0 {
 			c.newFilter(matchers, nil).visitSlots(changedSlots, collect)
 		}
