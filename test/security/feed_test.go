@@ -30,7 +30,7 @@ func requireEvents(t *testing.T, answer string, expected ...string) (cursor stri
 
 // followFeed returns an answer with follow=true after its first cursor.
 func (f *scopeFixture) followFeed(node *harness.Node, token, selector string) io.Reader {
-	response, err := f.client.Get(node.URL + "/api/v1/changes?cursor=now&follow=true&p=" + token + "&match[]=" + selector) //nolint:bodyclose // The cleanup closes it.
+	response, err := f.client.Get(node.URL + "/api/v1/changes?cursor=now&follow=true&p=" + token + "&match[]=" + selector)
 	if err != nil {
 		f.t.Fatal(err)
 	}

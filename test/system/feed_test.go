@@ -37,8 +37,8 @@ func startSubscriber(t *testing.T, options subscriber.Options) *subscriber.Subsc
 }
 
 // startSubscribers starts one subscriber that stays, and one that leaves for long enough to need segments.
-// They copy everything but the background load, and one series of that. The result verifies them, once the writes have ended.
-func startSubscribers(t *testing.T, cluster *harness.Cluster, seed uint64) (verify func(requiredEvents ...string)) {
+// They copy everything but the background load, and one series of that. verify catches up after stop, and requires that the writes have ended.
+func startSubscribers(t *testing.T, cluster *harness.Cluster, seed uint64) (stop func(), verify func(requiredEvents ...string)) {
 	var subscribers []*subscriber.Subscriber
 	for _, maxAbsence := range []time.Duration{0, 8 * time.Second} {
 		subscribers = append(subscribers, startSubscriber(t, subscriber.Options{
@@ -46,7 +46,12 @@ func startSubscribers(t *testing.T, cluster *harness.Cluster, seed uint64) (veri
 			Selectors: []string{`{__name__!="",_measurement!="load"}`, `s0{_measurement="load",turbine="t0"}`},
 		}))
 	}
-	return func(requiredEvents ...string) {
+	stop = func() {
+		for _, current := range subscribers {
+			current.Stop()
+		}
+	}
+	return stop, func(requiredEvents ...string) {
 		t.Helper()
 		for index, current := range subscribers {
 			// A floor may still be on its way to some shards. No other difference ever disappears.

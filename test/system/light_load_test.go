@@ -14,7 +14,7 @@ func TestFaultsUnderLightLoad(t *testing.T) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Shards: 12, Proxies: true, Flags: []string{"--seal-size", "256KiB"}})
 	s := &schedule{workload: startWorkload(t, cluster, load.Options{ReadingsPerSecond: 20_000}), random: rand.New(rand.NewPCG(1, 2))}
-	verifySubscribers := startSubscribers(t, cluster, 1)
+	_, verifySubscribers := startSubscribers(t, cluster, 1)
 	for index, name := range []string{"kill", "pause", "isolate", "terminate", "reset-connections", "wipe"} {
 		selected := faults[slices.IndexFunc(faults, func(candidate fault) bool { return candidate.name == name })]
 		node := cluster.Nodes[index%len(cluster.Nodes)]

@@ -315,7 +315,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 		dashboards:       startDashboards(t, cluster, dashboard.Options{Seed: seed, Churn: hasChurn}),
 		retentionCommand: []string{"retention", "set", "--readings", "forever", "--confirm"},
 	}
-	verifySubscribers := startSubscribers(t, cluster, seed)
+	stopSubscribers, verifySubscribers := startSubscribers(t, cluster, seed)
 	backups := newBackups(s.workload, s.dashboards)
 	requireAddedShardsUsed := func() {}
 	const episodesPerPlacementChange = 5
@@ -338,6 +338,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 			s.runEpisode(objectFaults[episode/6%len(objectFaults)])
 		}
 	}
+	stopSubscribers()
 	stopTiering()
 	if objects != nil {
 		requireTieredData(t, cluster, objects)
