@@ -48,7 +48,13 @@ var timeUnits = [...]uint64{1e9, 1e6, 1e3, 1}
 
 // ChunkEncoder encodes chunks. The zero value is ready; it is not safe for concurrent use.
 type ChunkEncoder struct {
+	// AllowsColumns permits the columnar layout, which needs version 2 of the rollup file.
+	AllowsColumns bool
+	// Effort is that of the columns.
+	Effort codec.Effort
+
 	streams [streamCount]numberWriter
+	columns columnEncoder
 }
 
 // chooseTimeUnit returns the index of the greatest unit that divides all intervals of records.
@@ -71,6 +77,12 @@ func (r *Record) deriveIntegrals() (held, linear float64) {
 	first := r.First.Float64()
 	last := r.Last.Float64()
 	return (r.Sum - last) * seconds, (r.Sum - (first+last)/2) * seconds
+}
+
+// setRegularIntegrals completes a record of at least two evenly spaced readings.
+func (r *Record) setRegularIntegrals() {
+	r.LongestGap = int64(uint64(r.LastTimestamp-r.FirstTimestamp) / (r.Count - 1))
+	r.HeldIntegral, r.LinearIntegral = r.deriveIntegrals()
 }
 
 func (r *Record) isRegular() bool {
@@ -119,7 +131,24 @@ func (e *ChunkEncoder) AppendChunk(dst []byte, records []Record) []byte {
 		e.streams[i] = numberWriter{data: e.streams[i].data[:0]}
 	}
 	unitIndex := chooseTimeUnit(records)
-	unit := timeUnits[unitIndex]
+	if e.AllowsColumns && len(records) >= minColumnarRecords && len(records) <= codec.MaxBlockValues {
+		dst = append(dst, columnarPrefix)
+		e.columns.blocks.Effort = e.Effort
+		e.columns.putRecords(&e.streams, records, timeUnits[unitIndex])
+	} else {
+		e.putRows(records, timeUnits[unitIndex])
+	}
+	e.streams[streamSums].appendStalenessEntries(records)
+	dst = binary.AppendUvarint(dst, uint64(len(records))<<2|uint64(unitIndex))
+	dst = binary.AppendUvarint(dst, zigzag(records[0].FirstTimestamp))
+	for i := range e.streams {
+		dst = wire.AppendBytes(dst, e.streams[i].data)
+	}
+	return dst
+}
+
+// putRows fills the streams in the row layout: record by record, as varints.
+func (e *ChunkEncoder) putRows(records []Record, unit uint64) {
 	core := &e.streams[streamCore]
 	end := records[0].FirstTimestamp
 	var previousSpan, previousCount uint64
@@ -147,13 +176,6 @@ func (e *ChunkEncoder) AppendChunk(dst []byte, records []Record) []byte {
 		}
 	}
 	e.putScaledIntegrals(records)
-	e.streams[streamSums].appendStalenessEntries(records)
-	dst = binary.AppendUvarint(dst, uint64(len(records))<<2|uint64(unitIndex))
-	dst = binary.AppendUvarint(dst, zigzag(records[0].FirstTimestamp))
-	for i := range e.streams {
-		dst = wire.AppendBytes(dst, e.streams[i].data)
-	}
-	return dst
 }
 
 func (e *ChunkEncoder) putValues(record *Record, flags byte, unit uint64) {
@@ -216,7 +238,11 @@ type chunkDecoder struct {
 func DecodeChunk(dst []Record, encoded []byte, omitted Fields) ([]Record, error) {
 	input := wire.NewDecoder(encoded)
 	header := input.Uvarint()
-	end := unzigzag(input.Uvarint())
+	isColumnar := header == columnarPrefix
+	if isColumnar {
+		header = input.Uvarint()
+	}
+	firstTimestamp := unzigzag(input.Uvarint())
 	d := chunkDecoder{needed: AllFields &^ omitted, unit: timeUnits[header&3]}
 	if d.needed&(FieldIntegrals|FieldM2) != 0 {
 		d.needed |= FieldSum | FieldReadings
@@ -229,10 +255,35 @@ func DecodeChunk(dst []Record, encoded []byte, omitted Fields) ([]Record, error)
 		}
 	}
 	core := &d.streams[streamCore]
-	count := int(min(header>>2, uint64(core.Len())))
+	maxCount := uint64(core.Len())
+	if isColumnar {
+		maxCount = codec.MaxBlockValues
+	}
+	count := int(min(header>>2, maxCount))
 	extended := slices.Grow(dst, count)[:len(dst)+count]
 	records := extended[len(dst):]
 	clear(records)
+	if isColumnar {
+		d.readColumns(records, firstTimestamp)
+	} else {
+		d.readRows(records, firstTimestamp)
+	}
+	if d.needed&FieldIntegrals != 0 {
+		d.streams[streamSums].readStalenessEntries(records)
+	}
+	isMalformed := count == 0 || uint64(count) != header>>2 || input.Err() != nil || input.Len() > 0 || core.Len() > 0
+	for i := range d.streams {
+		isMalformed = isMalformed || d.streams[i].Err() != nil
+	}
+	if isMalformed {
+		return dst, fmt.Errorf("%w: rollup chunk of %d bytes", codec.ErrMalformed, len(encoded))
+	}
+	return extended, nil
+}
+
+// readRows fills the zeroed records from the row layout. The first one starts at end.
+func (d *chunkDecoder) readRows(records []Record, end int64) {
+	core := &d.streams[streamCore]
 	var span, readingCount uint64
 	for i := range records {
 		record, flags := &records[i], core.Byte()
@@ -257,17 +308,6 @@ func DecodeChunk(dst []Record, encoded []byte, omitted Fields) ([]Record, error)
 		}
 		end = record.LastTimestamp
 	}
-	if d.needed&FieldIntegrals != 0 {
-		d.streams[streamSums].readStalenessEntries(records)
-	}
-	isMalformed := count == 0 || input.Err() != nil || input.Len() > 0 || core.Len() > 0
-	for i := range d.streams {
-		isMalformed = isMalformed || d.streams[i].Err() != nil
-	}
-	if isMalformed {
-		return dst, fmt.Errorf("%w: rollup chunk of %d bytes", codec.ErrMalformed, len(encoded))
-	}
-	return extended, nil
 }
 
 // SetSingle makes the empty record r that of one reading.
@@ -304,8 +344,7 @@ func (d *chunkDecoder) readValues(record *Record, flags byte) {
 		d.readScaledIntegrals(record)
 	case !record.HasIntegrals:
 	case flags&flagRegular != 0:
-		record.LongestGap = int64(uint64(record.LastTimestamp-record.FirstTimestamp) / (record.Count - 1))
-		record.HeldIntegral, record.LinearIntegral = record.deriveIntegrals()
+		record.setRegularIntegrals()
 	default:
 		integrals := &d.streams[streamIntegrals]
 		record.LongestGap = int64(integrals.Uvarint() * d.unit)

@@ -26,9 +26,7 @@ func (w *numberWriter) putFloat(number float64) {
 
 // putNumber keeps the type and the value of number. A float may change to a shorter kind.
 func (w *numberWriter) putNumber(number Number) {
-	if number.Kind.Type() == row.TypeFloat && (number.Kind != w.previous.Kind || number.Kind == row.KindFloat64) {
-		number = convertFloat(number.Float64(), w.previous.Kind)
-	}
+	number = compactNumber(number, w.previous.Kind)
 	delta := zigzag(int64(number.Bits - w.previous.Bits))
 	switch {
 	case number.Kind == w.previous.Kind && delta < 1<<55:
@@ -39,6 +37,14 @@ func (w *numberWriter) putNumber(number Number) {
 		w.data = binary.AppendUvarint(append(w.data, byte(number.Kind)<<1|1), zigzag(int64(number.Bits)))
 	}
 	w.previous = number
+}
+
+// compactNumber returns an equal number. A float has the preferred kind if that is exact, and otherwise a compact one.
+func compactNumber(number Number, preferred row.Kind) Number {
+	if number.Kind == row.KindFloat64 || number.Kind != preferred && number.Kind.Type() == row.TypeFloat {
+		return convertFloat(number.Float64(), preferred)
+	}
+	return number
 }
 
 // convertFloat returns a compact form of value, in the preferred kind if that is exact.
@@ -105,21 +111,29 @@ func (p prediction) findStep(form uint64) float64 {
 	return math.Abs(p.value) * 0x1p-46
 }
 
-// putPredicted appends a number of steps from the prediction, or else value itself. It returns what a reader gets.
-func (w *numberWriter) putPredicted(value float64, predicted prediction) float64 {
+// quantize returns the first form that is precise enough for value, its number of steps, and what a reader gets.
+func (p prediction) quantize(value float64) (form uint64, stepCount int64, restored float64) {
 	for form := range uint64(formFloat64) {
-		stepCount := math.Round((value - predicted.value) / predicted.findStep(form))
-		if value == predicted.value {
-			stepCount = 0
+		steps := math.Round((value - p.value) / p.findStep(form))
+		if value == p.value {
+			steps = 0
 		}
-		restored := predicted.restore(form, stepCount)
-		if math.Abs(stepCount) < 1<<52 && math.Abs(restored-value) <= maxDerivationError*math.Abs(value) {
-			w.putUvarint(zigzag(int64(stepCount))<<formBits | form)
-			return restored
+		restored := p.restore(form, steps)
+		if math.Abs(steps) < 1<<52 && math.Abs(restored-value) <= maxDerivationError*math.Abs(value) {
+			return form, int64(steps), restored
 		}
 	}
-	w.data = binary.LittleEndian.AppendUint64(append(w.data, formFloat64), math.Float64bits(value))
-	return value
+	return formFloat64, 0, value
+}
+
+// putPredicted appends a number of steps from the prediction, or else value itself. It returns what a reader gets.
+func (w *numberWriter) putPredicted(value float64, predicted prediction) float64 {
+	form, stepCount, restored := predicted.quantize(value)
+	w.putUvarint(zigzag(stepCount)<<formBits | form)
+	if form == formFloat64 {
+		w.data = binary.LittleEndian.AppendUint64(w.data, math.Float64bits(value))
+	}
+	return restored
 }
 
 func (r *numberReader) readPredicted(predicted prediction) float64 {

@@ -13,9 +13,10 @@ import (
 
 // A rollup file has the pages and the source directory of a segment; docs/formats/rollup.md has the layout.
 const (
-	rollupFormatVersion = 1
-	rollupTrailerMagic  = "SLOGROLL"
-	maxRollupRanges     = 8
+	rollupFormatVersion    = 2
+	rowRollupFormatVersion = 1 // It has no columnar chunks.
+	rollupTrailerMagic     = "SLOGROLL"
+	maxRollupRanges        = 8
 )
 
 // Level is the kind of a rollup file.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -26,6 +27,8 @@ const (
 type RollupWriter struct {
 	// KnowsMarkers is set between Reset and Finish; see RollupInfo.KnowsMarkers.
 	KnowsMarkers bool
+	// UsesColumns is set before Reset. It needs format version 2, and so topology.Format6.
+	UsesColumns bool
 
 	info    RollupInfo
 	pages   pageWriter
@@ -62,6 +65,11 @@ type RollupResult struct {
 // equal names are neighbors. With a tileBytes of 0, those of a source are. See journal/rollup-files.md.
 func (w *RollupWriter) Reset(file vfs.File, header RollupHeader, tileBytes int) {
 	w.KnowsMarkers = false
+	w.encoder.AllowsColumns = w.UsesColumns
+	w.encoder.Effort = codec.Fast
+	if header.Level == LevelFinal { // It is written once, and kept for years.
+		w.encoder.Effort = codec.Compact
+	}
 	pages := header.describePages()
 	w.pages.reset(file, computeSalt(pages.First, pages.Last.Index))
 	w.info = RollupInfo{RollupHeader: header}
@@ -182,7 +190,11 @@ func (w *RollupWriter) Finish() (RollupResult, error) {
 	if w.KnowsMarkers {
 		w.info.SetKnowsMarkers()
 	}
-	w.pages.write(appendTrailer(w.info.Append(nil), 0, rollupFormatVersion, rollupTrailerMagic))
+	version := uint32(rowRollupFormatVersion)
+	if w.encoder.AllowsColumns {
+		version = rollupFormatVersion
+	}
+	w.pages.write(appendTrailer(w.info.Append(nil), 0, version, rollupTrailerMagic))
 	err := w.pages.finish()
 	return RollupResult{Info: w.info, Size: w.pages.fileBytes, Hash: w.pages.hasher.Sum128().Bytes()}, err
 }

@@ -86,7 +86,7 @@ func (m *maintenance) initialize(s *Store) {
 	m.planner = rollups.Planner{
 		MinRollupRows: options.MinRollupRows, RollupTileBytes: options.RollupTileBytes, FullRollupBytes: options.FullRollupBytes,
 		ScaleDown: options.ScaleDown, Memory: options.Memory, Logger: options.Logger, WrittenBytes: &shared.rollupBytes,
-		Now: options.Now, Objects: &rollups.ObjectState{OutageEndSeconds: &shared.objectOutageEndSeconds},
+		Format: options.Format, Now: options.Now, Objects: &rollups.ObjectState{OutageEndSeconds: &shared.objectOutageEndSeconds},
 		CountSeries: func() int { return s.Catalog().SeriesCount() },
 	}
 }

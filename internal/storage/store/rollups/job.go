@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
@@ -100,6 +101,7 @@ func (j *job) beginOutput(level segment.Level, days row.TimeRange, tileBytes int
 		return err
 	}
 	output := &outputFile{number: number, file: file}
+	output.writer.UsesColumns = j.planner.Format.Allows(topology.Format6)
 	output.writer.Reset(j.space.Track(file), segment.RollupHeader{Level: level, Index: j.version.Durable.Index, Days: days}, tileBytes)
 	j.outputs[level] = output
 	return nil

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
@@ -34,6 +35,8 @@ type Planner struct {
 	// MinRollupRows, RollupTileBytes, FullRollupBytes and ScaleDown are those of store.SharedOptions, with their defaults.
 	MinRollupRows, RollupTileBytes, ScaleDown int
 	FullRollupBytes                           int64
+	// Format limits the version of the files that are written.
+	Format *topology.ClusterFormat
 	// CountSeries returns the present number of series in the store.
 	CountSeries func() int
 	Memory      *memory.Budget

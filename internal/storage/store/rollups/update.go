@@ -15,10 +15,8 @@ import (
 
 const (
 	// batchDays bounds the days of one series whose records are in memory at a time.
-	batchDays = 32
-	// finalBytesPerReading estimates the size of a final record of a single reading, to compute a series' density.
-	finalBytesPerReading = 4
-	finestDepth          = uint8(segment.LevelTenMinutes)
+	batchDays   = 32
+	finestDepth = uint8(segment.LevelTenMinutes)
 )
 
 // updater recomputes derived records: the finest stored level from the base, and each coarser one from the next.
@@ -368,22 +366,27 @@ func (u *updater) findRebuiltDays(field row.FieldIndex, times row.TimeRange, sou
 	if err != nil || times.Min >= u.version.FinalFloor {
 		return sourceDepth, err
 	}
-	var finalBytes int64
+	var readingCount uint64
 	for _, stored := range rollups.Finals {
 		if stored.Damaged() {
 			continue
 		}
-		_, chunks, err := u.reader.findChunks(stored, field, times)
+		cursor, chunks, err := u.reader.findChunks(stored, field, times)
 		if err != nil {
 			return 0, err
 		}
 		for _, chunk := range chunks {
 			u.days = u.days.Add(segment.Widen(segment.Intersect(chunk.Times, times), segment.Day))
-			finalBytes += chunk.Length
+			if u.old, err = u.reader.appendChunk(u.old[:0], cursor, chunk, segment.Widen(times, segment.TenMinutes), rollup.AllFields); err != nil {
+				return 0, err
+			}
+			for i := range u.old {
+				readingCount += u.old[i].Count
+			}
 		}
 	}
 	// The final files are the 10-minute level.
-	if finalBytes >= int64(finalBytesPerReading*u.planner.MinRollupRows*countBuckets(u.days, segment.Hour))/2 {
+	if readingCount >= uint64(u.planner.MinRollupRows*countBuckets(u.days, segment.Hour))/2 {
 		return uint8(segment.LevelHour), nil
 	}
 	return uint8(segment.LevelDay), nil
