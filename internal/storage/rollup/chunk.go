@@ -130,6 +130,7 @@ func (e *ChunkEncoder) AppendChunk(dst []byte, records []Record) []byte {
 	for i := range e.streams {
 		e.streams[i] = numberWriter{data: e.streams[i].data[:0]}
 	}
+	e.columns.times.data = e.columns.times.data[:0]
 	unitIndex := chooseTimeUnit(records)
 	if e.AllowsColumns && len(records) >= minColumnarRecords && len(records) <= codec.MaxBlockValues {
 		dst = append(dst, columnarPrefix)
@@ -144,8 +145,12 @@ func (e *ChunkEncoder) AppendChunk(dst []byte, records []Record) []byte {
 	for i := range e.streams {
 		dst = wire.AppendBytes(dst, e.streams[i].data)
 	}
-	return dst
+	return append(dst, e.Times()...)
 }
+
+// Times returns the end of the last chunk: the blocks of its times and counts, which are equal for series that have equal
+// timestamps. It is empty in the row layout, and valid until the next chunk.
+func (e *ChunkEncoder) Times() []byte { return e.columns.times.data }
 
 // putRows fills the streams in the row layout: record by record, as varints.
 func (e *ChunkEncoder) putRows(records []Record, unit uint64) {
@@ -264,7 +269,9 @@ func DecodeChunk(dst []Record, encoded []byte, omitted Fields) ([]Record, error)
 	records := extended[len(dst):]
 	clear(records)
 	if isColumnar {
-		d.readColumns(records, firstTimestamp)
+		times := numberReader{Decoder: input}
+		d.readColumns(records, firstTimestamp, &times)
+		input = times.Decoder
 	} else {
 		d.readRows(records, firstTimestamp)
 	}

@@ -113,7 +113,7 @@ func (q *predictedQueue) takeValue(predicted prediction, expectedSteps int64) fl
 }
 
 // readColumns fills the zeroed records from the columnar layout.
-func (d *chunkDecoder) readColumns(records []Record, firstTimestamp int64) {
+func (d *chunkDecoder) readColumns(records []Record, firstTimestamp int64, times *numberReader) {
 	if len(records) == 0 {
 		return
 	}
@@ -121,7 +121,7 @@ func (d *chunkDecoder) readColumns(records []Record, firstTimestamp int64) {
 	defer blockReaders.Put(b)
 	b.integers, b.multiples = b.integers[:0], b.multiples[:0]
 	b.values.Reset()
-	d.readCoreColumns(b, records, firstTimestamp)
+	d.readCoreColumns(b, records, firstTimestamp, times)
 	if d.streams[streamCore].Err() != nil {
 		return
 	}
@@ -153,7 +153,7 @@ func (d *chunkDecoder) readColumns(records []Record, firstTimestamp int64) {
 	}
 }
 
-func (d *chunkDecoder) readCoreColumns(b *blockReader, records []Record, end int64) {
+func (d *chunkDecoder) readCoreColumns(b *blockReader, records []Record, end int64, times *numberReader) {
 	core := &d.streams[streamCore]
 	allFlags := b.readCodes(core, len(records), 1<<8)
 	var typeCounts [typeMask + 1]int
@@ -167,9 +167,9 @@ func (d *chunkDecoder) readCoreColumns(b *blockReader, records []Record, end int
 	if allFlags[0]&typeMask == typeSingle { // The first record has no gap.
 		singleGapCount--
 	}
-	singleGaps, otherGaps := b.readIntegers(core, singleGapCount), b.readIntegers(core, len(records)-1-singleGapCount)
-	staleSpans := b.readIntegers(core, typeCounts[typeStale])
-	spans, counts := b.readIntegers(core, typeCounts[typeMultiple]), b.readIntegers(core, typeCounts[typeMultiple])
+	singleGaps, otherGaps := b.readIntegers(times, singleGapCount), b.readIntegers(times, len(records)-1-singleGapCount)
+	staleSpans := b.readIntegers(times, typeCounts[typeStale])
+	spans, counts := b.readIntegers(times, typeCounts[typeMultiple]), b.readIntegers(times, typeCounts[typeMultiple])
 	singles := b.readNumbers(core, typeCounts[typeSingle])
 	unit := int64(d.unit)
 	for i := range records {

@@ -49,6 +49,7 @@ func (c *predictedColumn) addFloat(value float64) {
 type columnEncoder struct {
 	blocks codec.Encoder
 	block  []byte
+	times  numberWriter // The blocks that follow the streams.
 
 	flags, singleGaps, otherGaps, staleSpans, spans, counts []int64
 	extremumSources, scales, longestGaps                    []int64
@@ -62,7 +63,8 @@ type columnEncoder struct {
 // putRecords fills the empty streams.
 func (e *columnEncoder) putRecords(streams *[streamCount]numberWriter, records []Record, unit uint64) {
 	e.collectRecords(records, unit)
-	e.flushIntegers(&streams[streamCore], &e.flags, &e.singleGaps, &e.otherGaps, &e.staleSpans, &e.spans, &e.counts)
+	e.flushIntegers(&streams[streamCore], &e.flags)
+	e.flushIntegers(&e.times, &e.singleGaps, &e.otherGaps, &e.staleSpans, &e.spans, &e.counts)
 	e.flushValues(&streams[streamCore], &e.singles)
 	e.flushValues(&streams[streamSums], &e.sums)
 	e.flushIntegers(&streams[streamReadings], &e.extremumSources)

@@ -63,6 +63,7 @@ type Reader struct {
 	sources     []SourceEntry // The directory chunk that was read last.
 	sourceChunk int           // Its index.
 	batches     []Batch
+	joinedChunk []byte // A rollup chunk, completed with its shared times.
 }
 
 // Reset directs the reader to file and keeps its buffers. A nil file only drops the reference.

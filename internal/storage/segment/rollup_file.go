@@ -190,7 +190,7 @@ func (f *File) PrefetchChunks(chunks []Chunk, fields []row.FieldIndex, times row
 
 // ReadRecords appends the records of a chunk to dst. The omitted fields may be left zero.
 func (r *Reader) ReadRecords(dst []rollup.Record, chunk Extent, omitted rollup.Fields) ([]rollup.Record, error) {
-	encoded, err := r.data.read(r.file, chunk)
+	encoded, err := r.readChunk(chunk)
 	if err != nil {
 		return dst, err
 	}

@@ -36,6 +36,8 @@ type RollupWriter struct {
 	sampler timeSampler
 	chunks  []writtenChunk
 
+	sharedTimes sharedChunkTimes
+
 	// The current tile: the encoded chunks from tileStart on, whose offsets are still relative to it.
 	tile      []byte
 	tileStart int
@@ -80,6 +82,7 @@ func (w *RollupWriter) Reset(file vfs.File, header RollupHeader, tileBytes int) 
 	w.tileBytes = tileBytes
 	w.pending = w.pending[:0]
 	w.regularGap = 0
+	clear(w.sharedTimes.offsets)
 }
 
 // Err returns the first write error. Finish returns it too.
@@ -123,6 +126,9 @@ func (w *RollupWriter) endChunk() {
 	chunk.Times = Widen(times, w.info.Level.Width())
 	chunk.Offset = int64(len(w.tile))
 	w.tile = w.encoder.AppendChunk(w.tile, w.pending)
+	if w.info.Level == LevelFinal && w.tileBytes == 0 {
+		w.tile = w.sharedTimes.shareTimes(w.tile, w.encoder.Times(), chunk.source, w.pages.offset)
+	}
 	chunk.Length = int64(len(w.tile)) - chunk.Offset
 	if len(w.chunks) == cap(w.chunks) { // The growth of append would copy each chunk four times.
 		w.chunks = slices.Grow(w.chunks, len(w.chunks))
