@@ -258,30 +258,7 @@ func (u *updater) writeLevel(level segment.Level, field row.FieldIndex, depth ui
 	for i := range u.output {
 		u.output[i].Depth = depth
 	}
-	if depth == 0 {
-		u.output = replaceSparseDays(u.output, uint64(u.planner.MinRollupRows/3))
-	}
 	return u.writeRecords(level, field, u.output)
-}
-
-// replaceSparseDays replaces the records of each day that has fewer than minCount readings with a stale one, so that queries use its readings.
-func replaceSparseDays(records []rollup.Record, minCount uint64) []rollup.Record {
-	kept := records[:0]
-	for len(records) > 0 {
-		day := segment.LocateBucket(records[0].FirstTimestamp, segment.Day)
-		var length int
-		var readingCount uint64
-		for ; length < len(records) && records[length].FirstTimestamp <= day.Max; length++ {
-			readingCount += records[length].Count
-		}
-		if readingCount == 0 || readingCount >= minCount {
-			kept = append(kept, records[:length]...)
-		} else {
-			kept = append(kept, rollup.Record{Summary: rollup.Summary{FirstTimestamp: day.Min, LastTimestamp: day.Max}, IsStale: true})
-		}
-		records = records[length:]
-	}
-	return kept
 }
 
 func hasEveryBucket(records []rollup.Record, times row.TimeRange, width int64) bool {
