@@ -34,7 +34,7 @@ type exportCommand struct {
 	filterFlags
 	Output string `short:"o" default:"-" placeholder:"FILE" help:"Output file (default: standard output). .gz and .zst compress it."`
 	Force  bool   `env:"-" help:"Replace an existing output file."`
-	Format string `enum:"auto,csv,line,parquet" default:"auto" help:"One of ${enum}. auto follows the extension (.parquet, .lp), and otherwise is csv."`
+	Format string `enum:"auto,csv,line,parquet,arrow" default:"auto" help:"One of ${enum}. auto follows the extension (.parquet, .arrows, .lp), and otherwise is csv."`
 
 	checkRange func() error // Nil unless readings are exported from --start on.
 }
@@ -51,7 +51,7 @@ func (c *exportCommand) startExport(ctx context.Context) (*readResult, error) {
 	format := c.Format
 	if format == "auto" {
 		name := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(c.Output), ".gz"), ".zst")
-		format = cmp.Or(map[string]string{".parquet": "parquet", ".lp": "line", ".line": "line"}[filepath.Ext(name)], "csv")
+		format = cmp.Or(map[string]string{".parquet": "parquet", ".arrows": "arrow", ".arrow": "arrow", ".lp": "line", ".line": "line"}[filepath.Ext(name)], "csv")
 	}
 	c.Timeout = cmp.Or(c.Timeout, "24h")
 	c.MaxSeries = cmp.Or(c.MaxSeries, strconv.Itoa(math.MaxInt32))

@@ -38,12 +38,12 @@ type readFlags struct {
 	Timeout     string   `help:"Time limit (default: 5m; for export 24h)."`
 	MaxSeries   string   `help:"Limit on the matching series (default: 5000000; for export none)."`
 	Timestamps  string   `group:"CSV" enum:"unix,rfc3339" default:"unix" help:"Unix nanoseconds, or readable times in --time-zone: one of ${enum}."`
-	Wide        bool     `group:"CSV" help:"One row per source and time, and one column per sensor."`
+	Wide        bool     `help:"One row per source and time, and one column per sensor. For csv, parquet and arrow."`
 }
 
 type queryFlags struct {
 	readFlags
-	Format string `enum:"table,json,csv,line,parquet" default:"table" help:"One of ${enum}."`
+	Format string `enum:"table,json,csv,line,parquet,arrow" default:"table" help:"One of ${enum}."`
 }
 
 type latestCommand struct {
@@ -160,11 +160,18 @@ func dependsOnZone(step string, location *time.Location) bool {
 
 // completeForm adds the flags to form. It refuses those that would have no effect.
 func (f *readFlags) completeForm(form url.Values, outputFormat string, location *time.Location) error {
-	if outputFormat != "csv" && (f.Wide || f.Timestamps != "unix") {
-		return fmt.Errorf("--wide and --timestamps apply to --format csv, not to %s", outputFormat)
-	}
-	if form.Has("bin_by") && (f.Wide || f.Timestamps != "unix") || form.Has("order_by") && f.Wide {
-		return errors.New("--wide and --timestamps do not apply to --bin-by, and --wide does not keep the order of --order-by")
+	switch {
+	case f.Timestamps != "unix" && outputFormat != "csv":
+		return fmt.Errorf("--timestamps applies to --format csv, not to %s", outputFormat)
+	case f.Timestamps != "unix" && form.Has("bin_by"):
+		return errors.New("--timestamps does not apply to --bin-by")
+	case !f.Wide:
+	case !slices.Contains([]string{"csv", "parquet", "arrow"}, outputFormat):
+		return fmt.Errorf("--wide applies to --format csv, parquet and arrow, not to %s", outputFormat)
+	case form.Has("order_by"):
+		return errors.New("--wide does not keep the order of --order-by")
+	default:
+		form.Set("layout", "wide")
 	}
 	form["match[]"] = f.Selectors
 	for name, value := range map[string]string{
@@ -197,10 +204,7 @@ func (f *readFlags) openResult(ctx context.Context, endpoint string, form url.Va
 	if err := f.completeForm(form, outputFormat, location); err != nil {
 		return nil, err
 	}
-	result := &readResult{location: location, layout: format.CSVLayout{IsWide: f.Wide}}
-	if f.Timestamps != "unix" {
-		result.layout.Location = location
-	}
+	result := &readResult{location: location, convertsTimes: f.Timestamps != "unix", hasEnds: endpoint == "gaps"}
 	timeout, err := model.ParseDuration(cmp.Or(f.Timeout, "5m"))
 	if err != nil { // The server accepts further spellings, up to this limit.
 		timeout = model.Duration(24 * time.Hour)
@@ -212,15 +216,15 @@ func (f *readFlags) openResult(ctx context.Context, endpoint string, form url.Va
 // readResult is the body of an answer, and how to present it.
 type readResult struct {
 	io.ReadCloser
-	location *time.Location
-	layout   format.CSVLayout
+	location               *time.Location
+	convertsTimes, hasEnds bool // See format.ConvertCSVTimes.
 }
 
 func (r *readResult) copyTo(destination io.Writer) (err error) {
-	if r.layout == (format.CSVLayout{}) {
-		_, err = io.Copy(destination, r.ReadCloser)
+	if r.convertsTimes {
+		err = format.ConvertCSVTimes(destination, r, r.location, r.hasEnds)
 	} else {
-		err = format.ReshapeCSV(destination, r, r.layout)
+		_, err = io.Copy(destination, r.ReadCloser)
 	}
 	if err != nil {
 		return fmt.Errorf("the result is incomplete: %w", err)

@@ -22,7 +22,7 @@ func TestDatesAreReadInTheTimeZone(t *testing.T) {
 		"export p --start 2014-03-30T02:30" + paris:            "occurs 0 times",
 		"export p --start 2014-10-26T02:30" + paris:            "occurs 2 times",
 		"export p --start now-1h" + paris:                      "does not apply",
-		"export p --wide --format parquet":                     "apply to --format csv",
+		"export p --wide --format line":                        "applies to --format csv, parquet and arrow",
 		"delete p --start 2014-04-01":                          "--time-zone is required",
 		"delete p --start 2014-04-01" + paris:                  "start=2014-03-31T22:00:00Z",
 		"export p --max-gap 10m --functions integral":          "aggregate",

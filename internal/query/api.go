@@ -77,6 +77,7 @@ var (
 var (
 	ParseSelectors       = plan.ParseSelectors
 	SimplifyLiteralLists = plan.SimplifyLiteralLists
+	NewTimeoutError      = plan.NewTimeoutError
 	RecoverPanic         = plan.RecoverPanic
 	WithInterruption     = exec.WithInterruption
 )

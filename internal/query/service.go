@@ -13,7 +13,7 @@
 //   - exec: the work on one node's shards, with one file per operation, and the result cache.
 //   - aggregate: buckets, groups and windows. A new aggregate function goes there.
 //   - pages: the encoding of results between exec and fanout.
-//   - format: JSON, CSV, line protocol and Parquet for the client.
+//   - format: JSON, CSV, line protocol, Parquet and Arrow for the client.
 //   - gzipstream: their compression.
 //
 // Package resources accounts for the time and the memory that they use.

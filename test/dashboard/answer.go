@@ -11,7 +11,10 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/parquet-go/parquet-go"
 )
 
@@ -33,13 +36,18 @@ func (q *query) decodeAnswer(body []byte) (answer, error) {
 	if q.endpoint == remoteReadEndpoint {
 		return q.decodeRemoteRead(body)
 	}
-	decode := map[string]func([]byte) ([]record, error){"csv": decodeCSV, "parquet": decodeParquet}[q.parameters.Get("format")]
+	decode := map[string]func([]byte) ([]record, error){"csv": decodeCSV, "parquet": decodeParquet, "arrow": decodeArrow}[q.parameters.Get("format")]
 	if decode == nil {
 		return q.decodeJSON(body)
 	}
 	records, err := decode(body)
 	if err != nil {
 		return nil, err
+	}
+	if q.parameters.Get("layout") == "wide" {
+		if records, err = q.convertWideRecords(records); err != nil {
+			return nil, err
+		}
 	}
 	result := answer{}
 	for len(records) > 0 {
@@ -172,6 +180,56 @@ func decodeParquet(body []byte) (records []record, err error) {
 		return nil, err
 	}
 	return records, reader.Close()
+}
+
+func decodeArrow(body []byte) (records []record, err error) {
+	if !bytes.HasSuffix(body, []byte("\xff\xff\xff\xff\x00\x00\x00\x00")) {
+		return nil, errors.New("the Arrow stream has no end marker")
+	}
+	reader, err := ipc.NewReader(bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Release()
+	for reader.Next() {
+		batch := reader.RecordBatch()
+		for index := range int(batch.NumRows()) {
+			current := record{}
+			for column, cells := range batch.Columns() {
+				if times, isTime := cells.(*array.Timestamp); isTime && cells.IsValid(index) {
+					current[batch.ColumnName(column)] = strconv.FormatInt(int64(times.Value(index)), 10)
+				} else if cells.IsValid(index) {
+					current[batch.ColumnName(column)] = cells.ValueStr(index)
+				}
+			}
+			records = append(records, current)
+		}
+	}
+	return records, reader.Err()
+}
+
+// convertWideRecords returns the records of the long layout. A row without a value belongs to the first field of q.
+func (q *query) convertWideRecords(rows []record) (records []record, err error) {
+	for _, current := range rows {
+		previousCount := len(records)
+		addRecord := func(field, value string) {
+			records = append(records, record{"farm": current["farm"], "turbine": current["turbine"], "__name__": field, "timestamp": current["timestamp"], "value": value})
+		}
+		for _, field := range fieldNames {
+			column := strings.TrimSuffix(field+"_"+q.function, "_")
+			if value := cmp.Or(current[column], current["float:"+column], current["int:"+column]); value != "" {
+				addRecord(field, value)
+			}
+		}
+		if len(records) == previousCount {
+			addRecord(fieldNames[q.fields[0]], "")
+		}
+	}
+	if !slices.IsSortedFunc(rows, func(first, second record) int { return cmp.Compare(first["turbine"]+",", second["turbine"]+",") }) {
+		return nil, errors.New("the wide rows do not ascend by turbine")
+	}
+	slices.SortStableFunc(records, func(first, second record) int { return cmp.Compare(first["__name__"], second["__name__"]) })
+	return records, nil
 }
 
 func (q *query) decodePromQL(body []byte) (answer, error) {

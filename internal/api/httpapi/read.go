@@ -20,7 +20,7 @@ import (
 )
 
 // commonReadParameters are those of every native read.
-var commonReadParameters = []string{"match[]", "start", "end", "consistency", "format", "precision", "timeout", "max_series"}
+var commonReadParameters = []string{"match[]", "start", "end", "consistency", "format", "layout", "precision", "timeout", "max_series"}
 
 // readCall is a parsed request to one of the read endpoints.
 type readCall struct {
@@ -70,13 +70,14 @@ func registerReadRoutes(routes *routeTable, service *query.Service, textCache *f
 				if outputFormat.Name == format.CompactName && !call.isLatest {
 					parameters.fail("format=compact applies only to /api/v1/latest; use format=json")
 				}
+				parameters.parseLayout(call, outputFormat)
 				if parameters.err != nil {
 					return parameters.err
 				}
 				if err := call.admit(request.Context(), ticket, outputFormat); err != nil {
 					return err
 				}
-				return call.writeAnswer(request.Context(), service, outputFormat, sink)
+				return call.writeAnswer(request.Context(), service, ticket, outputFormat, sink)
 			})
 		})
 		names := slices.Concat(commonReadParameters, endpoint.parameterNames)
@@ -96,6 +97,19 @@ func admitQuery(service *query.Service, handler func(http.ResponseWriter, *http.
 		defer ticket.Release()
 		interrupt := func() { setWriteTimeout(response, 0) }
 		handler(response, request.WithContext(query.WithInterruption(request.Context(), interrupt)), ticket)
+	}
+}
+
+func (p *readParameters) parseLayout(call *readCall, outputFormat format.Format) {
+	layout := cmp.Or(p.get("layout"), "long")
+	switch call.table.IsWide = layout == "wide"; {
+	case layout == "long":
+	case !call.table.IsWide:
+		p.fail("layout is %.50q, expected long or wide", layout)
+	case !outputFormat.HasWideLayout():
+		p.fail("layout=wide applies to format=csv, parquet and arrow, not to %s", outputFormat.Name)
+	case p.get("order_by") != "":
+		p.fail("layout=wide sorts its rows by their labels, so it does not apply to order_by")
 	}
 }
 
@@ -152,7 +166,7 @@ func prepareAggregate(service *query.Service, parameters *readParameters, call *
 	if aggregation.HasBins() {
 		call.table.ComputeBinCenter = aggregation.ComputeBinCenter
 		if parameters.get("format") == "line" {
-			parameters.fail("format=line needs timestamps, which bin_by replaces; use json, csv or parquet")
+			parameters.fail("format=line needs timestamps, which bin_by replaces; use json, csv, parquet or arrow")
 		}
 	}
 	call.run = func(ctx context.Context, writer format.Writer) error {
@@ -194,24 +208,34 @@ func (c *readCall) admit(ctx context.Context, ticket *query.Ticket, outputFormat
 			return err
 		}
 	}
+	if c.table.IsWide {
+		return ticket.ChargeBuffers(outputFormat.BufferBytes + format.WideBufferBytes)
+	}
 	return ticket.ChargeBuffers(outputFormat.BufferBytes)
 }
 
 // writeAnswer repeats the query once if a new label appears before its first piece.
-func (c *readCall) writeAnswer(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) error {
+func (c *readCall) writeAnswer(ctx context.Context, service *query.Service, ticket *query.Ticket, outputFormat format.Format, sink format.Sink) error {
 	hasStarted := false
-	err := c.writeResult(ctx, service, outputFormat, func(data []byte, isLast bool) error {
+	err := c.writeResult(ctx, service, ticket, outputFormat, func(data []byte, isLast bool) error {
 		hasStarted = true
 		return sink(data, isLast)
 	})
 	if errors.Is(err, format.ErrUnknownLabel) && !hasStarted {
-		return c.writeResult(ctx, service, outputFormat, sink)
+		return c.writeResult(ctx, service, ticket, outputFormat, sink)
 	}
 	return err
 }
 
-func (c *readCall) writeResult(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) (err error) {
+func (c *readCall) writeResult(ctx context.Context, service *query.Service, ticket *query.Ticket, outputFormat format.Format, sink format.Sink) (err error) {
 	if outputFormat.NeedsLabelNames {
+		// These formats may compute outside the calls of their visitor.
+		timeout := cmp.Or(c.request.Timeout, query.DefaultTimeout)
+		outputCtx, cancel := context.WithTimeoutCause(ctx, timeout, query.NewTimeoutError(timeout))
+		defer cancel()
+		resources := ticket.OpenOutput(outputCtx)
+		defer resources.Release()
+		c.table.Resources = resources
 		c.table.LabelNames, err = c.listLabelNames(ctx, service)
 		if err != nil {
 			return err

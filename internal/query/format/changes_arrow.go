@@ -14,15 +14,8 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
-// ArrowContentType is that of an Arrow IPC stream.
-const ArrowContentType = "application/vnd.apache.arrow.stream"
-
 // maxChangeBatchRows bounds the memory of a record batch.
 const maxChangeBatchRows = 8192
-
-var (
-	arrowTimeUnits = map[int64]arrow.TimeUnit{1: arrow.Nanosecond, 1e3: arrow.Microsecond, 1e6: arrow.Millisecond, 1e9: arrow.Second}
-)
 
 // ChangeArrowWriter writes the pages of the change feed as an Arrow IPC stream, with a row for each reading or other event.
 type ChangeArrowWriter struct {
@@ -57,11 +50,6 @@ func (c *fixedColumn[Value]) setValue(index int, value Value) {
 	bitutil.SetBit(c.validity[:], index)
 }
 
-func wrapArray(dataType arrow.DataType, length int, validity, values []byte) arrow.Array {
-	buffers := []*memory.Buffer{memory.NewBufferBytes(validity), memory.NewBufferBytes(values)}
-	return array.MakeFromData(array.NewData(dataType, length, buffers, nil, length-bitutil.CountSetBits(validity, 0, length), 0))
-}
-
 // wrapValues returns an array that shares the column's memory.
 func (c *fixedColumn[Value]) wrapValues(dataType arrow.DataType, length int) arrow.Array {
 	return wrapArray(dataType, length, c.validity[:], arrow.GetBytes(c.values[:length]))
@@ -70,50 +58,19 @@ func (c *fixedColumn[Value]) wrapValues(dataType arrow.DataType, length int) arr
 // dictionaryColumn is a column of strings, which has a new dictionary in each batch.
 type dictionaryColumn struct {
 	fixedColumn[int32]
-	texts   []string
-	indexes map[string]int32
-	// successors has the index that has last followed each one. The rows of a model repeat one sequence of names.
-	successors []int32
-	last       int32
+	textDictionary
 }
 
-func (c *dictionaryColumn) setText(index int, text []byte) {
-	if len(c.texts) > 0 && c.texts[c.successors[c.last]] == string(text) {
-		c.last = c.successors[c.last]
-		c.setValue(index, c.last)
-		return
-	}
-	found, isKnown := c.indexes[string(text)]
-	if !isKnown {
-		found = int32(len(c.texts))
-		c.texts, c.successors = append(c.texts, string(text)), append(c.successors, found)
-		c.indexes[c.texts[found]] = found
-	}
-	c.successors[c.last], c.last = found, found
-	c.setValue(index, found)
-}
-
-func (c *dictionaryColumn) clearTexts() {
-	c.texts, c.successors, c.last = c.texts[:0], c.successors[:0], 0
-	clear(c.indexes)
-}
-
-func wrapDictionary(dataType arrow.DataType, indexes arrow.Array, texts []string) arrow.Array {
-	builder := array.NewStringBuilder(memory.DefaultAllocator)
-	builder.AppendValues(texts, nil)
-	return array.NewDictionaryArray(dataType, indexes, builder.NewArray())
-}
+func (c *dictionaryColumn) setText(index int, text []byte) { c.setValue(index, c.assignIndex(text)) }
 
 // NewChangeArrowWriter returns a writer of timestamps in units of precision nanoseconds. write receives whole messages.
 func NewChangeArrowWriter(precision int64, write func([]byte) error) *ChangeArrowWriter {
 	w := &ChangeArrowWriter{table: Table{Precision: precision}, write: write, texts: array.NewStringBuilder(memory.DefaultAllocator)}
-	w.sources.indexes, w.names.indexes = map[string]int32{}, map[string]int32{}
-	timeType := &arrow.TimestampType{Unit: arrowTimeUnits[precision], TimeZone: "UTC"}
-	textType := &arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int32, ValueType: arrow.BinaryTypes.String}
+	timeType := makeArrowTimeType(precision)
 	w.schema = arrow.NewSchema([]arrow.Field{
 		{Name: "type", Type: &arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int8, ValueType: arrow.BinaryTypes.String}},
-		{Name: row.FieldLabel, Type: textType, Nullable: true},
-		{Name: "labels", Type: textType, Nullable: true},
+		{Name: row.FieldLabel, Type: arrowLabelType, Nullable: true},
+		{Name: "labels", Type: arrowLabelType, Nullable: true},
 		{Name: "timestamp", Type: timeType, Nullable: true},
 		{Name: "end", Type: timeType, Nullable: true},
 		{Name: "value_float", Type: arrow.PrimitiveTypes.Float64, Nullable: true},

@@ -79,25 +79,9 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 		}
 	}
 	for index, timestamp := range timestamps {
-		line := append(w.buffer, w.prefix...) //nolint:gocritic // Assigned back below.
-		if w.table.ComputeBinCenter != nil {
-			line = w.table.appendBinCenter(line, timestamp)
-		} else {
-			line = appendTimestamp(line, w.table.scaleTimestamp(timestamp))
-		}
+		line := w.table.appendPosition(append(w.buffer, w.prefix...), timestamp)
 		for column := range columns {
-			line = append(line, ',')
-			switch kind, bits := w.table.readCell(columns, column, index); {
-			case kind == KindMissing:
-			case kind == row.KindString:
-				line = appendCSVText(line, columns[column].Value(index).Text)
-			case len(w.table.Columns) == 0 && isUnusualNaN(kind, bits):
-				line = appendNaNBits(line, bits)
-			case isNonFinite(kind, bits):
-				line = appendCSVText(line, appendNumber(nil, kind, bits)) // "+Inf" and "-Inf" would be formulas.
-			default:
-				line = appendNumber(line, kind, bits)
-			}
+			line = w.table.appendCSVCell(append(line, ','), columns, column, index)
 		}
 		if len(w.table.Columns) == 0 {
 			line = append(append(line, ','), typeNames[columns[0].Kinds[index].Type()]...)
@@ -109,6 +93,29 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 		}
 	}
 	return nil
+}
+
+// appendPosition appends the cell of the timestamp or bin.
+func (t *Table) appendPosition(dst []byte, timestamp int64) []byte {
+	if t.ComputeBinCenter != nil {
+		return t.appendBinCenter(dst, timestamp)
+	}
+	return appendTimestamp(dst, t.scaleTimestamp(timestamp))
+}
+
+func (t *Table) appendCSVCell(dst []byte, columns []codec.Column, column, index int) []byte {
+	switch kind, bits := t.readCell(columns, column, index); {
+	case kind == KindMissing:
+		return dst
+	case kind == row.KindString:
+		return appendCSVText(dst, columns[column].Value(index).Text)
+	case !isNonFinite(kind, bits):
+		return appendNumber(dst, kind, bits)
+	case len(t.Columns) == 0 && isUnusualNaN(kind, bits):
+		return appendNaNBits(dst, bits)
+	default:
+		return appendCSVText(dst, appendNumber(nil, kind, bits)) // "+Inf" and "-Inf" would be formulas.
+	}
 }
 
 // isUnusualNaN reports a NaN, such as a staleness marker, that the text "NaN" would not restore.

@@ -1,4 +1,4 @@
-// Package format writes query results as JSON, CSV, line protocol or Parquet.
+// Package format writes query results as JSON, CSV, line protocol, Parquet or Arrow.
 // docs/queries.md describes each layout.
 package format
 
@@ -38,7 +38,24 @@ type Table struct {
 	Compressor *gzipstream.Encoder
 	// TextCache, unless nil, supplies the JSON of latest readings. It gains only if the sink sends a zerocopy.Buffer without a copy.
 	TextCache *TextCache
+	// IsWide gives one row per source and timestamp, if Format.HasWideLayout.
+	IsWide bool
+	// Resources is nil for a writer without limits.
+	Resources Resources
 }
+
+// Resources gives a writer cores and memory. query.OutputResources implements it.
+type Resources interface {
+	RunPaced(work func() error) error
+	GrowBuffers(sizeBytes int) error
+	ReserveMemory(sizeBytes int) error
+}
+
+type unlimitedResources struct{}
+
+func (unlimitedResources) RunPaced(work func() error) error { return work() }
+func (unlimitedResources) GrowBuffers(int) error            { return nil }
+func (unlimitedResources) ReserveMemory(int) error          { return nil }
 
 // Column is a numeric column.
 type Column struct {
@@ -98,7 +115,11 @@ type Format struct {
 	NeedsLabelNames   bool // The format has one column per label.
 	BufferBytes       int  // The memory of a writer, beyond its output buffer.
 	newWriter         func(*output, Table) Writer
+	newWideEncoder    func(*wideWriter) (wideEncoder, error)
 }
+
+// HasWideLayout reports whether the format takes Table.IsWide.
+func (f Format) HasWideLayout() bool { return f.newWideEncoder != nil }
 
 // ParquetContentType is that of the one format that is compressed by itself.
 const ParquetContentType = "application/vnd.apache.parquet"
@@ -107,11 +128,12 @@ const ParquetContentType = "application/vnd.apache.parquet"
 const CompactName = "compact"
 
 var formats = []Format{
-	{"json", "application/json", false, 0, newJSONWriter},
-	{CompactName, "application/json", false, 0, newCompactWriter},
-	{"csv", "text/csv; charset=utf-8", true, 0, newCSVWriter},
-	{"line", "text/plain; charset=utf-8", false, 0, newLineWriter},
-	{"parquet", ParquetContentType, true, 4 << 20, newParquetWriter},
+	{"json", "application/json", false, 0, newJSONWriter, nil},
+	{CompactName, "application/json", false, 0, newCompactWriter, nil},
+	{"csv", "text/csv; charset=utf-8", true, 0, newCSVWriter, newWideCSVEncoder},
+	{"line", "text/plain; charset=utf-8", false, 0, newLineWriter, nil},
+	{"parquet", ParquetContentType, true, 2 << 20, parquetFormat.newLongWriter, parquetFormat.newWideEncoder},
+	{"arrow", ArrowContentType, true, 4 << 20, arrowFormat.newLongWriter, arrowFormat.newWideEncoder},
 }
 
 // Lookup returns the format with the given name.
@@ -119,13 +141,19 @@ func Lookup(name string) (Format, error) {
 	if index := slices.IndexFunc(formats, func(candidate Format) bool { return candidate.Name == name }); index >= 0 {
 		return formats[index], nil
 	}
-	return Format{}, fmt.Errorf("unknown format %.50q, expected json, compact, csv, line or parquet", name)
+	return Format{}, fmt.Errorf("unknown format %.50q, expected json, compact, csv, line, parquet or arrow", name)
 }
 
 // NewWriter starts a result.
 func (f Format) NewWriter(sink Sink, table Table) Writer {
 	result := outputPool.Get().(*output)
 	result.sink, result.scratch.printer.Compressor = sink, table.Compressor
+	if table.Resources == nil {
+		table.Resources = unlimitedResources{}
+	}
+	if table.IsWide {
+		return newWideWriter(result, table, f.newWideEncoder)
+	}
 	return f.newWriter(result, table)
 }
 

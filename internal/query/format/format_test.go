@@ -209,14 +209,14 @@ func listPresent[T any](optional *T) []any {
 
 func TestReadingsRoundTrip(t *testing.T) {
 	for name, decode := range map[string]func(*testing.T, []byte, []reading) []reading{
-		"json": decodeJSON, "csv": decodeCSV, "line": decodeLines, "parquet": decodeParquet,
+		"json": decodeJSON, "csv": decodeCSV, "line": decodeLines, "parquet": decodeParquet, "arrow": decodeArrow,
 	} {
 		t.Run(name, func(t *testing.T) {
 			expected := generateReadings(rand.New(rand.NewPCG(1, 0)))
 			if name != "line" { // Line protocol has no such numbers.
 				expected[0].value, expected[1].value = math.Inf(1), math.Inf(-1)
 			}
-			if name == "parquet" || name == "csv" {
+			if name == "parquet" || name == "csv" || name == "arrow" {
 				expected[2].value = math.Float64frombits(0x7ff0000000000002)
 			}
 			actual := decode(t, encodeReadings(t, name, expected), expected)

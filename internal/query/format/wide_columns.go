@@ -2,11 +2,12 @@ package format
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
+	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
@@ -20,7 +21,7 @@ const (
 	FieldPrefix = "field:"
 )
 
-// typeAbsent is the type of a wide table's cell without a value.
+// typeAbsent is the type of KindMissing.
 const typeAbsent = row.TypeString + 1
 
 var (
@@ -43,26 +44,21 @@ func InferCellType(cell []byte) string {
 	return ""
 }
 
-// addType notes the type of the value cell at index. Only readings state it; an aggregate is a number or a boolean.
-func (t *wideTable) addType(cells [][]byte, index int) {
-	inferred := InferCellType(cells[index])
-	name := inferred
-	switch {
-	case t.header[len(t.header)-1] == "type":
-		name = string(cells[len(cells)-1])
-	case len(cells[index]) == 0, t.header[index] == "end":
-		t.types = append(t.types, typeAbsent)
-		return
-	case inferred == "":
-		name = typeNames[row.TypeFloat]
-		if _, err := strconv.ParseInt(string(cells[index]), 10, 64); err == nil {
-			name = typeNames[row.TypeInt]
-		} else if _, err := strconv.ParseUint(string(cells[index]), 10, 64); err == nil {
-			name = typeNames[row.TypeUint]
-		}
+// isEvidentFloat reports, without printing it, that InferCellType takes a cell for a float.
+func isEvidentFloat(kind row.Kind, bits uint64) bool {
+	const limit = 1e15
+	if kind <= row.MaxScale && -limit < int64(bits) && int64(bits) < limit {
+		return true
 	}
-	t.types = append(t.types, row.Type(slices.Index(typeNames[:], name)))
-	t.needsTypes = t.needsTypes || name != inferred
+	return kind.Type() == row.TypeFloat && math.Abs(row.ToFloat64(kind, bits)) < limit
+}
+
+// findWideType returns the type of a cell, or typeAbsent if it is missing or a time.
+func (t *Table) findWideType(column int, kind row.Kind) row.Type {
+	if column < len(t.Columns) && t.Columns[column].Type == ColumnTimestamp {
+		return typeAbsent
+	}
+	return kind.Type()
 }
 
 func appendTypesCell(dst []byte, types []row.Type) []byte {
@@ -77,57 +73,58 @@ func appendTypesCell(dst []byte, types []row.Type) []byte {
 	return dst
 }
 
-// decodeCell inverts appendCSVText.
-func decodeCell(cell string) string {
-	if strings.HasPrefix(cell, `"`) {
-		cell = strings.ReplaceAll(strings.TrimSuffix(cell[1:], `"`), `""`, `"`)
+// readingsFunction stands for the one cell of a reading.
+const readingsFunction = "value"
+
+func (t *Table) listWideFunctions() (names []string) {
+	for _, column := range t.Columns {
+		names = append(names, column.Name)
 	}
-	return UnguardText(cell)
+	if names == nil {
+		return []string{readingsFunction}
+	}
+	return names
 }
 
-// nameValueColumn returns a name such as power or power_mean.
-func nameValueColumn(field, function string) string {
+// CutTypedPrefix returns the field of a value column of Arrow or Parquet, and whether FieldPrefix or a type, as in int:status, precedes it.
+func CutTypedPrefix(column string) (field string, hasPrefix bool) {
+	if prefix, rest, hasColon := strings.Cut(column, ":"); hasColon && (prefix+":" == FieldPrefix || slices.Contains(typeNames[:], prefix)) {
+		return rest, true
+	}
+	return column, false
+}
+
+// nameValueColumn returns a name such as power or power_mean. isTyped is false for CSV.
+func nameValueColumn(field, function string, isTyped bool) string {
 	name := field + "_" + function
 	if field == "" {
 		name = function
-	} else if function == "value" {
+	} else if function == readingsFunction {
 		name = field
 	}
+	_, hasTypedPrefix := CutTypedPrefix(name)
 	isReserved := slices.Contains([]string{"timestamp", WideTypesColumn, row.FieldLabel, row.MeasurementLabel, row.BucketLabel}, name)
-	if isReserved || strings.HasPrefix(name, FieldPrefix) || strings.HasPrefix(name, LabelPrefix) {
+	if isReserved || strings.HasPrefix(name, FieldPrefix) || strings.HasPrefix(name, LabelPrefix) || isTyped && hasTypedPrefix {
 		return FieldPrefix + name
 	}
 	return name
 }
 
-// listColumnNames returns the distinct cells of the header. fields holds cells too.
-func (t *wideTable) listColumnNames(fields []string) (cells []string, err error) {
-	var valueNames []string
+// nameWideLabels returns the column of each label. It fails unless valueNames are distinct.
+func (t *Table) nameWideLabels(valueNames []string) (names []string, err error) {
 	isTaken := map[string]bool{WideTypesColumn: true}
-	for _, field := range fields {
-		for _, function := range t.header[t.timeIndex+1:][:t.valueCount] {
-			name := nameValueColumn(decodeCell(field), function)
-			if isTaken[name] {
-				return nil, fmt.Errorf("two sensors give the column %.64q; select one of them, or fewer functions", name)
-			}
-			isTaken[name] = true
-			valueNames = append(valueNames, name)
+	for _, name := range valueNames {
+		if isTaken[name] {
+			return nil, fmt.Errorf("%w: two sensors give the column %.64q; select one of them, or fewer functions", query.ErrInvalid, name)
 		}
+		isTaken[name] = true
 	}
-	var names []string
-	for _, cell := range t.header[:t.timeIndex] {
-		if name := decodeCell(cell); isTaken[name] {
-			names = append(names, LabelPrefix+name)
-		} else if name != row.FieldLabel {
-			names = append(names, name)
+	for _, label := range t.LabelNames {
+		name := t.nameLabelColumn(label)
+		if isTaken[name] {
+			name = LabelPrefix + name
 		}
+		names = append(names, name)
 	}
-	names = append(append(names, "timestamp"), valueNames...)
-	if t.needsTypes {
-		names = append(names, WideTypesColumn)
-	}
-	for _, name := range names {
-		cells = append(cells, string(appendCSVText(nil, []byte(name))))
-	}
-	return cells, nil
+	return names, nil
 }

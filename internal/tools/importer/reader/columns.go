@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
@@ -21,6 +22,7 @@ type sample struct {
 	isSeparatedByCommas bool
 	hasCommentedHeader  bool
 	isExport            bool // The layout is that of package format.
+	isTypedWide         bool // It is a wide export in Parquet.
 	hasListedLabels     bool // --tags confirms that a wide table has no label after its timestamp.
 	// types is set for Parquet, whose values need no parsing.
 	types []columnType
@@ -132,7 +134,7 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 		}
 	}
 	measurement := options.Measurement
-	hasExactSeries := s.isExport && (!p.isTyped || p.fieldColumn >= 0) // Fields of groups, such as mean, do not name their sensor.
+	hasExactSeries := s.isExport && (!p.isTyped || p.fieldColumn >= 0 || s.isTypedWide) // Fields of groups, such as mean, do not name their sensor.
 	if measurement == "" && !options.OmitsMeasurement && !hasExactSeries {
 		measurement = in.stem()
 		if !slices.ContainsFunc(p.columns, func(c column) bool { return c.role == roleTag && c.name == row.MeasurementLabel && c.emptyCount == 0 }) {
@@ -428,7 +430,8 @@ func (p *planner) applyRenames() error {
 func (p *planner) assignNames() error {
 	type identity struct {
 		name          string
-		isExportedTag bool // An export may have a tag and a field of one name.
+		isExportedTag bool   // An export may have a tag and a field of one name.
+		typedHeader   string // A wide export has a column for each type of a field.
 	}
 	indexByName := map[identity]int{}
 	hasValues := false
@@ -444,7 +447,10 @@ func (p *planner) assignNames() error {
 		if err := row.ValidateFieldName([]byte(current.name)); err != nil || current.role == roleTag && current.name == row.FieldLabel {
 			return fmt.Errorf("column %d cannot have the name %.64q; use --rename or --ignore", index+1, current.name)
 		}
-		key := identity{current.name, p.isExport && current.role == roleTag}
+		key := identity{name: current.name, isExportedTag: p.isExport && current.role == roleTag}
+		if _, hasPrefix := format.CutTypedPrefix(current.header); hasPrefix && p.sample.isTypedWide && current.role != roleTag {
+			key.typedHeader = current.header
+		}
 		if first, found := indexByName[key]; found {
 			return fmt.Errorf("columns %d and %d are both named %q; use --rename or --ignore, which also accept a position, as in --rename %s=NAME",
 				first+1, index+1, current.name, formatColumnNumber(index))

@@ -43,6 +43,13 @@ func splitExportHeader(names []string) (labels, values []string) {
 	return names[:index], names[index+1:]
 }
 
+// hasWideColumnOrder reports whether a Parquet file has its labels before the timestamp, and only those.
+func (s *sample) hasWideColumnOrder() bool {
+	labels, values := splitExportHeader(s.names)
+	return values != nil && !slices.Contains(values, row.MeasurementLabel) &&
+		!slices.ContainsFunc(s.types[:len(labels)], func(declared columnType) bool { return !declared.isText })
+}
+
 // resemblesExport reports whether a table that is not exactly an export may have been one: saved by a spreadsheet, or of grouped aggregates.
 func resemblesExport(names []string) bool {
 	labels, values := splitExportHeader(names)
@@ -130,14 +137,18 @@ func (p *planner) assignExportRoles() error {
 	for _, index := range p.listColumns(roleUndecided) {
 		current := &p.columns[index]
 		isLabel := index < p.timeColumn
-		if p.isTyped {
-			isLabel = p.sample.types[index].isText && current.header != "value_string"
-		} else {
+		if !p.isTyped {
 			current.name = format.UnguardText(current.header)
+		} else if !p.sample.isTypedWide {
+			isLabel = p.sample.types[index].isText && current.header != "value_string"
 		}
 		switch {
 		case isLabel:
 			current.role, current.name = roleTag, strings.TrimPrefix(current.name, format.LabelPrefix)
+		case p.sample.isTypedWide:
+			current.role = roleTyped
+			current.name, _ = format.CutTypedPrefix(current.header)
+			continue
 		case isWide && current.header == format.WideTypesColumn, !isWide && current.header == "type":
 			current.role = roleValueType
 			p.typeColumn = index

@@ -188,13 +188,17 @@ func openParquet(in *input, options *Options) (_ *File, err error) {
 		start.names, source.types = append(start.names, strings.Join(path, ".")), append(source.types, describeColumn(leaf, &leafElements[index]))
 	}
 	version, hasLayout := source.file.Lookup(format.ParquetLayoutKey)
-	if hasLayout && version != "1" {
-		return nil, fmt.Errorf("the export has layout version %.16q, expected 1", version)
+	if hasLayout && version != format.ParquetLongLayout && version != format.ParquetWideLayout {
+		return nil, fmt.Errorf("the export has layout version %.16q, expected %s or %s", version, format.ParquetLongLayout, format.ParquetWideLayout)
 	}
 	start.types = source.types
 	start.isExport = slices.Contains(start.names, exportTimeColumn) && (hasLayout || slices.Contains(start.names, row.FieldLabel))
 	for index, name := range start.names { // Another program may have kept the key and added columns.
 		start.isExport = start.isExport && (source.types[index].isText || name == exportTimeColumn || isResultColumn(name))
+	}
+	if version == format.ParquetWideLayout {
+		start.isTypedWide = start.hasWideColumnOrder()
+		start.isExport = start.isTypedWide
 	}
 	start.visitRecords = source.visitRecords
 	if source.file.NumRows() == 0 {

@@ -85,25 +85,31 @@ func formatReading(key, name []byte, timestamp int64, value row.Value) string {
 	return fmt.Sprintf("%q %q %d %v %s %x", key, name, timestamp, value.Type(), value, bits)
 }
 
+// exportLayout holds the flags --wide, and --timestamps rfc3339 with its zone.
+type exportLayout struct {
+	IsWide   bool
+	Location *time.Location
+}
+
 // exportSeries returns the file of `sensorlog export`.
-func exportSeries(all []randomSeries, labelNames []string, formatName string, layout format.CSVLayout) (string, error) {
+func exportSeries(all []randomSeries, labelNames []string, formatName string, layout exportLayout) (string, error) {
 	var encoded bytes.Buffer
 	outputFormat, err := format.Lookup(formatName)
 	if err != nil {
 		return "", err
 	}
-	writer := outputFormat.NewWriter(func(data []byte, _ bool) error { encoded.Write(data); return nil }, format.Table{LabelNames: labelNames, Precision: 1})
+	writer := outputFormat.NewWriter(func(data []byte, _ bool) error { encoded.Write(data); return nil }, format.Table{LabelNames: labelNames, Precision: 1, IsWide: layout.IsWide})
 	defer writer.Close()
 	for _, current := range all {
 		if err := writer.WriteRows(&current.series, current.timestamps, []codec.Column{current.values}); err != nil {
 			return "", err
 		}
 	}
-	if err := writer.Finish(); err != nil || layout == (format.CSVLayout{}) {
+	if err := writer.Finish(); err != nil || layout.Location == nil {
 		return encoded.String(), err
 	}
 	var reshaped strings.Builder
-	err = format.ReshapeCSV(&reshaped, &encoded, layout)
+	err = format.ConvertCSVTimes(&reshaped, &encoded, layout.Location, false)
 	return reshaped.String(), err
 }
 
@@ -167,10 +173,10 @@ func TestRandomSeriesSurviveEachExportFormat(t *testing.T) {
 		all, labelNames := generateSeries(rand.New(rand.NewPCG(seed, 23)))
 		for _, variant := range []struct {
 			formatName string
-			layout     format.CSVLayout
+			layout     exportLayout
 		}{
-			{formatName: "csv"}, {formatName: "parquet"}, {formatName: "line"},
-			{"csv", format.CSVLayout{Location: zone}}, {"csv", format.CSVLayout{IsWide: true}}, {"csv", format.CSVLayout{IsWide: true, Location: zone}},
+			{formatName: "csv"}, {formatName: "parquet"}, {formatName: "line"}, {"parquet", exportLayout{IsWide: true}},
+			{"csv", exportLayout{Location: zone}}, {"csv", exportLayout{IsWide: true}}, {"csv", exportLayout{IsWide: true, Location: zone}},
 		} {
 			var expected []string
 			for _, current := range all {
@@ -194,7 +200,7 @@ func TestRandomSeriesSurviveEachExportFormat(t *testing.T) {
 			}
 			actual, err := importReadings(t, content, Options{})
 			// Without its column of types, a wide table may be a foreign one. The advised flag must then give the same readings.
-			if variant.layout.IsWide && err != nil && strings.Contains(err.Error(), "give --tags") && !strings.Contains(content, ","+format.WideTypesColumn+"\n") {
+			if variant.layout.IsWide && variant.formatName == "csv" && err != nil && strings.Contains(err.Error(), "give --tags") && !strings.Contains(content, ","+format.WideTypesColumn+"\n") {
 				flaggedCount++
 				actual, err = importReadings(t, content, Options{Tags: parseAdvisedTags(t, err)})
 			}
