@@ -146,6 +146,7 @@ paths:
       - {$ref: "#/components/parameters/end"}
       - {$ref: "#/components/parameters/consistency"}
       - {$ref: "#/components/parameters/format"}
+      - {$ref: "#/components/parameters/layout"}
       - {$ref: "#/components/parameters/readPrecision"}
       - {$ref: "#/components/parameters/timeout"}
       - {$ref: "#/components/parameters/maxSeries"}
@@ -169,7 +170,8 @@ paths:
       - {$ref: "#/components/parameters/start"}
       - {$ref: "#/components/parameters/end"}
       - {$ref: "#/components/parameters/consistency"}
-      - {name: format, in: query, schema: {type: string, enum: [json, compact, csv, line, parquet], default: json}, description: "Format of the response"}
+      - {name: format, in: query, schema: {type: string, enum: [json, compact, csv, line, parquet, arrow], default: json}, description: "Format of the response"}
+      - {$ref: "#/components/parameters/layout"}
       - {$ref: "#/components/parameters/readPrecision"}
       - {$ref: "#/components/parameters/timeout"}
       - {$ref: "#/components/parameters/maxSeries"}
@@ -193,6 +195,7 @@ paths:
       - {$ref: "#/components/parameters/end"}
       - {$ref: "#/components/parameters/consistency"}
       - {$ref: "#/components/parameters/format"}
+      - {$ref: "#/components/parameters/layout"}
       - {$ref: "#/components/parameters/readPrecision"}
       - {$ref: "#/components/parameters/timeout"}
       - {$ref: "#/components/parameters/maxSeries"}
@@ -228,6 +231,7 @@ paths:
       - {$ref: "#/components/parameters/end"}
       - {$ref: "#/components/parameters/consistency"}
       - {$ref: "#/components/parameters/format"}
+      - {$ref: "#/components/parameters/layout"}
       - {$ref: "#/components/parameters/readPrecision"}
       - {$ref: "#/components/parameters/timeout"}
       - {$ref: "#/components/parameters/maxSeries"}
@@ -257,6 +261,7 @@ paths:
       - {$ref: "#/components/parameters/end"}
       - {$ref: "#/components/parameters/consistency"}
       - {$ref: "#/components/parameters/format"}
+      - {$ref: "#/components/parameters/layout"}
       - {$ref: "#/components/parameters/readPrecision"}
       - {$ref: "#/components/parameters/timeout"}
       - {$ref: "#/components/parameters/maxSeries"}
@@ -837,7 +842,8 @@ components:
     start: {name: start, in: query, schema: {type: string}, description: "RFC 3339, Unix seconds, now or now-1h. Default: unbounded. In a read, a relative start makes end default to now plus 10 minutes"}
     end: {name: end, in: query, schema: {type: string}, description: "Exclusive; the same forms as start"}
     consistency: {name: consistency, in: query, schema: {type: string, enum: [leader, follower], default: leader}, description: "leader is linearizable on each shard; follower may be stale"}
-    format: {name: format, in: query, schema: {type: string, enum: [json, csv, line, parquet], default: json}, description: "Format of the response"}
+    format: {name: format, in: query, schema: {type: string, enum: [json, csv, line, parquet, arrow], default: json}, description: "Format of the response"}
+    layout: {name: layout, in: query, schema: {type: string, enum: [long, wide], default: long}, description: "wide gives one sorted row per source and time, for csv, parquet and arrow"}
     readPrecision: {name: precision, in: query, schema: {type: string, enum: [ns, us, ms, s], default: ns}, description: "Unit of the returned timestamps"}
     timeout: {name: timeout, in: query, schema: {type: string}, description: "Time limit, as a duration"}
     maxSeries: {name: max_series, in: query, schema: {type: integer}, description: "Limit on the matching series"}
@@ -873,6 +879,7 @@ components:
         text/csv: {}
         text/plain: {}
         application/vnd.apache.parquet: {}
+        application/vnd.apache.arrow.stream: {}
     Latest:
       description: Streamed. A failure in mid-stream aborts the connection
       content:
@@ -880,6 +887,7 @@ components:
         text/csv: {}
         text/plain: {}
         application/vnd.apache.parquet: {}
+        application/vnd.apache.arrow.stream: {}
     Prometheus:
       description: As in the Prometheus HTTP API
       content:

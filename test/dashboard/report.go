@@ -43,7 +43,14 @@ func (w *Workload) drawReport(random *rand.Rand, kind string) *query {
 			q.function = drawFunction(random)
 			q.setSteps(selector, now, step)
 		}
-		q.parameters.Set("format", pickRandom(random, "csv", "parquet"))
+		q.parameters.Set("format", pickRandom(random, "csv", "parquet", "arrow"))
+		if random.IntN(2) == 0 {
+			q.parameters.Set("layout", "wide")
+			if q.function == "" && len(q.turbines) == 1 {
+				q.fields = allFields
+				q.parameters.Set("match[]", w.formatSelector(q.turbines, q.fields))
+			}
+		}
 	}
 	return q
 }
@@ -59,5 +66,5 @@ func (q *query) setWeights(random *rand.Rand, maxGap int64) {
 	if q.isLinear {
 		q.parameters.Set("interpolation", "linear")
 	}
-	q.parameters.Set("format", pickRandom(random, "json", "json", "csv", "parquet"))
+	q.parameters.Set("format", pickRandom(random, "json", "json", "csv", "parquet", "arrow"))
 }

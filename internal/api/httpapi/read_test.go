@@ -74,11 +74,14 @@ func TestReadEndpoints(t *testing.T) {
 	writeReadFixture(cluster)
 	const power, yaw = `{"series":[{"labels":{"__name__":"power","_measurement":"m","turbine":"t1"},`, `{"series":[{"labels":{"__name__":"yaw","_measurement":"m","turbine":"t1"},`
 	for call, expected := range map[string]string{
-		`readings?match[]=power{turbine="t1"}&start=600&end=1970-01-01T03:00:00+01:00`: power + `"timestamps":[600000000000,1200000000000],"values":[1200,300.5]}]}`,
-		`readings?match[]=power&start=0.000000001&end=600.000000001&format=line`:       `m,turbine=t1 power=1200 600000000000`,
-		`readings?match[]=power&start=5&end=5`:                                         `{"series":[]}`,
-		`readings?match[]=yaw&end=0&format=csv&precision=ms`:                           "__name__,_measurement,turbine,timestamp,value,type\nyaw,m,t1,-1000,359,int",
-		`latest?match[]=yaw&precision=s&consistency=follower`:                          yaw + `"timestamps":[1],"values":[1]}]}`,
+		`readings?match[]=power{turbine="t1"}&start=600&end=1970-01-01T03:00:00+01:00`:      power + `"timestamps":[600000000000,1200000000000],"values":[1200,300.5]}]}`,
+		`readings?match[]=power&start=0.000000001&end=600.000000001&format=line`:            `m,turbine=t1 power=1200 600000000000`,
+		`readings?match[]=power&start=5&end=5`:                                              `{"series":[]}`,
+		`readings?match[]=yaw&end=0&format=csv&precision=ms`:                                "__name__,_measurement,turbine,timestamp,value,type\nyaw,m,t1,-1000,359,int",
+		`readings?match[]={turbine=~"t[23]"}&format=csv&layout=wide`:                        "_measurement,turbine,timestamp,a,b,c,power,_types\n,t3,5,true,\"\"\"x\",,,bool|string||\n,t3,6,,,-0.05,,||float|\nm,t2,0,,,,9223372036854775807,|||int",
+		`latest?match[]={turbine="t1"}&format=csv&layout=wide&precision=s`:                  "_measurement,turbine,timestamp,power,yaw,_types\nm,t1,1,,1,|int\nm,t1,7200,60,,float|",
+		`aggregate?match[]={turbine="t1"}&end=9&functions=count,max&format=csv&layout=wide`: "_measurement,turbine,timestamp,power_count,power_max,yaw_count,yaw_max\nm,t1,0,1,600,2,359",
+		`latest?match[]=yaw&precision=s&consistency=follower`:                               yaw + `"timestamps":[1],"values":[1]}]}`,
 		`latest?match[]={turbine="t3"}`: `{"series":[{"labels":{"__name__":"a","turbine":"t3"},"timestamps":[5],"values":[true]},` + "\n" +
 			`{"labels":{"__name__":"b","turbine":"t3"},"timestamps":[5],"values":["\"x"]},` + "\n" + `{"labels":{"__name__":"c","turbine":"t3"},"timestamps":[6],"values":[-0.05]}]}`,
 
@@ -129,6 +132,9 @@ func TestReadErrorsNameTheirCause(t *testing.T) {
 		`readings?match[]=power&start=2&end=1`:                                   "400 before start",
 		`readings?match[]=power&format=xml`:                                      "400 unknown format",
 		`readings?match[]=power&format=compact`:                                  "400 only to /api/v1/latest",
+		`readings?match[]=power&layout=wide`:                                     "400 not to json",
+		`readings?match[]=power&layout=tall`:                                     "400 layout is",
+		`aggregate?match[]=power&layout=wide&format=arrow&order_by=mean`:         "400 does not apply to order_by",
 		`readings?match[]=power&precision=m`:                                     "400 precision is",
 		`latest?match[]=power&consistency=any`:                                   "400 consistency is",
 		`latest?match[]=power&max_series=1`:                                      "422 max_series = 1",

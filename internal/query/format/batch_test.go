@@ -64,7 +64,8 @@ func readParquetRecords(encoded []byte) (records []record, err error) {
 		return nil, err
 	}
 	reader, fields, rows := parquet.NewReader(file), file.Schema().Fields(), make([]parquet.Row, 256)
-	for rowCount := 0; err == nil; {
+	for err == nil {
+		var rowCount int
 		rowCount, err = reader.ReadRows(rows)
 		for _, values := range rows[:rowCount] {
 			current := record{}
@@ -240,8 +241,9 @@ func TestParquetRowGroupsHaveTheirStatistics(t *testing.T) {
 			var expected parquetformat.Statistics
 			var values []parquet.Value
 			reader := parquet.NewColumnChunkValueReader(chunk)
-			for buffer, count, err := make([]parquet.Value, 1024), 0, error(nil); !errors.Is(err, io.EOF); {
-				if count, err = reader.ReadValues(buffer); !errors.Is(err, io.EOF) {
+			for buffer, isComplete := make([]parquet.Value, 1024), false; !isComplete; {
+				count, err := reader.ReadValues(buffer)
+				if isComplete = errors.Is(err, io.EOF); !isComplete {
 					requireNoError(t, err)
 				}
 				for _, value := range buffer[:count] {

@@ -83,8 +83,8 @@ func (e *pageEncoder) encodeLevels(spans []rowSpan, rowCount int) {
 
 func (e *pageEncoder) encodeValues(column *parquetColumn, cells *batchColumn) (err error) {
 	e.values = e.values[:0]
-	switch {
-	case column.cellType == cellLabel:
+	switch column.cellType {
+	case cellLabel:
 		width := 1
 		if len(cells.words) > 0 {
 			width = bits.Len64(slices.Max(cells.words) | 1)
@@ -93,12 +93,12 @@ func (e *pageEncoder) encodeValues(column *parquetColumn, cells *batchColumn) (e
 		for index, span := range cells.spans {
 			e.values = appendRun(e.values, span.end-span.start, cells.words[index], (width+7)/8)
 		}
-	case column.cellType == cellString:
+	case cellString:
 		for index := range cells.words {
 			text := cells.getText(index)
 			e.values = append(binary.LittleEndian.AppendUint32(e.values, uint32(len(text))), text...)
 		}
-	case column.cellType == cellBool:
+	case cellBool:
 		e.values = append(e.values, make([]byte, (len(cells.words)+7)/8)...)
 		for index, word := range cells.words {
 			e.values[index/8] |= byte(word) << (index % 8)
