@@ -25,9 +25,12 @@ type sample struct {
 	isTypedWide         bool // It is a wide export in Parquet.
 	hasListedLabels     bool // --tags confirms that a wide table has no label after its timestamp.
 	// types is set for Parquet, whose values need no parsing.
-	types []columnType
+	types         []columnType
+	typedRowCount int
 	// visitRecords visits the records of the whole file, until visit returns false.
 	visitRecords func(visit recordVisitor) error
+	// visitColumns is set for Parquet. It is visitRecords for the cells at indexes only, and is safe for concurrent use.
+	visitColumns func(indexes []int, visit recordVisitor) error
 }
 
 // recordVisitor receives the cells of a record, and the ascending indexes of the quoted ones.
@@ -65,7 +68,7 @@ type column struct {
 	header string // The name in the file.
 	name   string // Of the tag or field. In a long table, what follows the field name.
 	role   role
-	// plainName is name if a cell of digits needs no further check, and otherwise nil.
+	// plainName is name if a cell of digits, or a typed number other than NaN, needs no further check, and otherwise nil.
 	plainName []byte
 	columnSurvey
 
@@ -87,12 +90,11 @@ type planner struct {
 	// fieldNames holds the signals of a long table.
 	fieldNames map[string]bool
 	// rowCount is the number of surveyed rows.
-	rowCount            int
-	valueColumn         int    // Of a long table, or -1.
-	zoneName            string // Of local times.
-	statedZoneName      string // The zone that the file states, unless that is UTC in the name of a column.
-	unclearPartitions   []string
-	hasMissingWithComma bool // --missing matches a cell like -9999,0.
+	rowCount          int
+	valueColumn       int    // Of a long table, or -1.
+	zoneName          string // Of local times.
+	statedZoneName    string // The zone that the file states, unless that is UTC in the name of a column.
+	unclearPartitions []string
 }
 
 // planTable returns the conversion of a table, or an error that names the flag which settles it.
@@ -404,7 +406,7 @@ func (p *planner) planNumbers() (err error) {
 		evidence = append(evidence, &c.decimals)
 	}
 	p.numbers, err = selectNumberFormat(evidence, p.options.Decimal, p.sample.isSeparatedByCommas || p.isTyped)
-	if err == nil && (p.numbers.decimal == ',' || p.hasMissingWithComma) {
+	if err == nil && (p.numbers.decimal == ',' || slices.ContainsFunc(p.columns, func(c column) bool { return c.hasMissingWithComma })) {
 		err = checkMissingLists(p.options.Missing)
 	}
 	if p.numbers.decimal == ',' {
@@ -458,7 +460,7 @@ func (p *planner) assignNames() error {
 		indexByName[key] = index
 		if current.role != roleTag && p.fieldColumn >= 0 {
 			current.name = "_" + current.name
-		} else if current.role == roleNumber && len(p.missing) == 0 {
+		} else if (current.role == roleNumber || current.role == roleTyped) && len(p.missing) == 0 {
 			current.plainName = []byte(current.name)
 		}
 	}

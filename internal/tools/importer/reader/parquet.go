@@ -32,6 +32,9 @@ type columnType struct {
 	convertExactly       func(parquet.Value) row.Value
 	isTimestamp, isLocal bool // Timestamps of every unit are converted to nanoseconds.
 	isUTCClock           bool // A time of day that is adjusted to UTC.
+	// These describe convert, for whole pages: it is row.FloatValue, or multiplies an integer by integerFactor unless that is 0.
+	isDouble      bool
+	integerFactor int64
 }
 
 func describeColumn(leaf parquet.LeafColumn, element *parquetformat.SchemaElement) columnType {
@@ -52,7 +55,7 @@ func describeColumn(leaf parquet.LeafColumn, element *parquetformat.SchemaElemen
 	switch annotation := logical.(type) {
 	case *parquetformat.TimestampType:
 		unit := int64(annotation.Unit.Value.Duration())
-		return columnType{isTimestamp: true, isLocal: !annotation.IsAdjustedToUTC, convert: func(value parquet.Value) row.Value {
+		return columnType{isTimestamp: true, isLocal: !annotation.IsAdjustedToUTC, integerFactor: unit, convert: func(value parquet.Value) row.Value {
 			unitsPerSecond := int64(time.Second) / unit
 			return convertTimestamp(time.Unix(value.Int64()/unitsPerSecond, value.Int64()%unitsPerSecond*unit))
 		}}
@@ -102,7 +105,7 @@ func describeColumn(leaf parquet.LeafColumn, element *parquetformat.SchemaElemen
 	case parquet.Boolean:
 		return columnType{convert: func(value parquet.Value) row.Value { return row.BoolValue(value.Boolean()) }}
 	case parquet.Int32, parquet.Int64:
-		return columnType{convert: toInteger}
+		return columnType{convert: toInteger, integerFactor: 1}
 	case parquet.Int96: // Spark's and Hive's timestamp: nanoseconds of the day, and a Julian day. It states no zone.
 		return columnType{isTimestamp: true, isLocal: true, convert: func(value parquet.Value) row.Value {
 			const unixEpochJulianDay = 2440588
@@ -112,7 +115,7 @@ func describeColumn(leaf parquet.LeafColumn, element *parquetformat.SchemaElemen
 	case parquet.Float:
 		return columnType{convert: func(value parquet.Value) row.Value { return row.FloatValue(float64(value.Float())) }}
 	case parquet.Double:
-		return columnType{convert: func(value parquet.Value) row.Value { return row.FloatValue(value.Double()) }}
+		return columnType{isDouble: true, convert: func(value parquet.Value) row.Value { return row.FloatValue(value.Double()) }}
 	case parquet.ByteArray:
 		return columnType{isText: true, convert: func(value parquet.Value) row.Value { return row.StringValue(value.ByteArray()) }}
 	}
@@ -192,6 +195,9 @@ func openParquet(in *input, options *Options) (_ *File, err error) {
 		return nil, fmt.Errorf("the export has layout version %.16q, expected %s or %s", version, format.ParquetLongLayout, format.ParquetWideLayout)
 	}
 	start.types = source.types
+	for _, group := range source.file.RowGroups() {
+		start.typedRowCount += int(max(0, group.NumRows()))
+	}
 	start.isExport = slices.Contains(start.names, exportTimeColumn) && (hasLayout || slices.Contains(start.names, row.FieldLabel))
 	for index, name := range start.names { // Another program may have kept the key and added columns.
 		start.isExport = start.isExport && (source.types[index].isText || name == exportTimeColumn || isResultColumn(name))
@@ -200,9 +206,13 @@ func openParquet(in *input, options *Options) (_ *File, err error) {
 		start.isTypedWide = start.hasWideColumnOrder()
 		start.isExport = start.isTypedWide
 	}
-	start.visitRecords = source.visitRecords
+	start.visitColumns = source.visitColumns
+	start.visitRecords = func(visit recordVisitor) error { return source.visitColumns(nil, visit) }
 	if source.file.NumRows() == 0 {
 		return nil, errors.New("the file has no rows")
+	}
+	if !slices.ContainsFunc(source.types, func(declared columnType) bool { return declared.convert != nil }) {
+		return nil, errors.New("no column has a supported type")
 	}
 	source.table, err = planTable(in, &start, options)
 	if err != nil {
@@ -211,12 +221,12 @@ func openParquet(in *input, options *Options) (_ *File, err error) {
 	return &File{schema: source.table.schema, input: in, source: source, layout: append([]string{"format: Parquet; lines are row numbers"}, source.table.description...), table: source.table}, nil
 }
 
-// visitRecords calls visit for each row of the file, until it returns false.
-func (s *parquetSource) visitRecords(visit recordVisitor) error {
+// visitColumns calls visit for each row of the file, until it returns false. Unless indexes is nil, the cells of other columns are missing.
+func (s *parquetSource) visitColumns(indexes []int, visit recordVisitor) error {
 	line := int64(0)
 	shouldContinue := true
 	for groupIndex := range s.file.RowGroups() {
-		err := s.visitGroup(groupIndex, func(cells []row.Value) bool {
+		err := s.visitGroup(groupIndex, indexes, func(cells []row.Value) bool {
 			line++
 			shouldContinue = visit(line, cells, nil)
 			return shouldContinue
@@ -228,50 +238,69 @@ func (s *parquetSource) visitRecords(visit recordVisitor) error {
 	return nil
 }
 
-// convertValue converts a value exactly unless the table is planned and stores it as a number.
-func (s *parquetSource) convertValue(index int, value parquet.Value) row.Value {
-	declared := &s.types[index]
-	switch {
-	case value.IsNull():
-		return missingValue
-	case declared.convertExactly != nil && (s.table == nil || s.table.columns[index].role != roleTyped):
-		return declared.convertExactly(value)
+// openColumn returns a reader that converts exactly, unless the table is planned and stores the column as numbers.
+func (s *parquetSource) openColumn(groupIndex, index int) *columnReader {
+	leaf, _ := s.file.Schema().Lookup(s.file.Schema().Columns()[index]...)
+	chunk := s.file.RowGroups()[groupIndex].ColumnChunks()[index]
+	reader := newColumnReader(s.file, chunk, &s.file.Metadata().RowGroups[groupIndex].Columns[index].MetaData, leaf.MaxDefinitionLevel)
+	reader.index, reader.declared, reader.convert = index, &s.types[index], s.types[index].convert
+	if exact := reader.declared.convertExactly; exact != nil && (s.table == nil || s.table.columns[index].role != roleTyped) {
+		reader.convert = exact
 	}
-	return declared.convert(value)
+	return reader
 }
 
-// visitGroup calls visit for each row of a row group, until it returns false.
-func (s *parquetSource) visitGroup(groupIndex int, visit func(cells []row.Value) bool) (err error) {
+// visitGroup is visitColumns for one row group. visit must not modify the cells.
+func (s *parquetSource) visitGroup(groupIndex int, indexes []int, visit func(cells []row.Value) bool) (err error) {
 	defer recoverParquetPanic(&err)
-	group := s.file.RowGroups()[groupIndex]
-	readers := make([]*columnReader, len(s.types))
-	for index, chunk := range group.ColumnChunks() {
-		if s.types[index].convert != nil {
-			leaf, _ := s.file.Schema().Lookup(s.file.Schema().Columns()[index]...)
-			readers[index] = newColumnReader(s.file, chunk, &s.file.Metadata().RowGroups[groupIndex].Columns[index].MetaData, leaf.MaxDefinitionLevel)
-			defer readers[index].close()
+	var readers []*columnReader
+	for index := range s.types {
+		if s.types[index].convert != nil && (indexes == nil || slices.Contains(indexes, index)) {
+			readers = append(readers, s.openColumn(groupIndex, index))
+			defer readers[len(readers)-1].close()
 		}
-	}
-	if !slices.ContainsFunc(readers, func(reader *columnReader) bool { return reader != nil }) {
-		return errors.New("no column has a supported type")
 	}
 	cells := slices.Repeat([]row.Value{missingValue}, len(s.types))
-	for range group.NumRows() {
-		for index, reader := range readers {
-			if reader == nil {
-				continue
-			}
-			value, err := reader.readValue()
-			if err != nil {
-				return fmt.Errorf("reading column %d of row group %d: %w", index+1, groupIndex+1, err)
-			}
-			cells[index] = s.convertValue(index, value)
+	for remainingCount := s.file.RowGroups()[groupIndex].NumRows(); remainingCount > 0; {
+		rowCount, failed, err := decodeCommonRows(readers, int(min(remainingCount, maxDecodedRows)))
+		if err != nil {
+			return fmt.Errorf("reading column %d of row group %d: %w", failed.index+1, groupIndex+1, err)
 		}
-		if !visit(cells) {
-			break
+		remainingCount -= int64(rowCount)
+		for rowIndex := range rowCount {
+			for _, reader := range readers {
+				// Assigning a whole row.Value would cost more than its decoding.
+				cell, kind := &cells[reader.index], reader.cells.Kinds[rowIndex]
+				if kind == row.KindString {
+					cell.Kind, cell.Bits, cell.Text = kind, 0, reader.cells.Value(rowIndex).Text
+				} else if cell.Kind, cell.Bits = kind, reader.cells.Bits[rowIndex]; cell.Text != nil {
+					cell.Text = nil
+				}
+			}
+			if !visit(cells) {
+				return nil
+			}
 		}
 	}
 	return nil
+}
+
+// decodeCommonRows has each reader decode the same number of rows: at least one, and at most maxCount.
+func decodeCommonRows(readers []*columnReader, maxCount int) (rowCount int, failed *columnReader, err error) {
+	for _, reader := range readers {
+		for reader.rowCount <= 0 {
+			if err := reader.readNextPage(); err != nil {
+				return 0, reader, err
+			}
+		}
+		maxCount = min(maxCount, reader.rowCount)
+	}
+	for _, reader := range readers {
+		if err := reader.decodeRows(maxCount); err != nil {
+			return 0, reader, err
+		}
+	}
+	return maxCount, nil, nil
 }
 
 func (s *parquetSource) visitTasks(yield func(task) bool) error {
@@ -282,7 +311,7 @@ func (s *parquetSource) visitTasks(yield func(task) bool) error {
 		offset := int64(float64(s.input.sizeBytes) * float64(rowCount) / float64(max(1, s.file.NumRows())))
 		if !yield(task{endOffset: offset, run: func(sink *rowSink) (fatal error) {
 			converter := s.table.newConverter(sink)
-			err := s.visitGroup(groupIndex, func(cells []row.Value) bool {
+			err := s.visitGroup(groupIndex, nil, func(cells []row.Value) bool {
 				line++
 				fatal = converter.convertRecord(line, cells)
 				return fatal == nil

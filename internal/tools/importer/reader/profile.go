@@ -145,7 +145,13 @@ func (p *planner) profileRows() (*keyProfile, error) {
 	mayEndInTime := !p.isTyped && !slices.ContainsFunc(p.columns[lastTimeColumn+1:], func(later column) bool { return later.role != roleEmpty })
 	texts := textLineCheck{planner: p, parser: parser}
 	needsProfile := (p.options.Tags == nil || p.mayLackClockColumn()) && !p.isExport
-	err := p.sample.visitRecords(func(line int64, cells []row.Value, quotedColumns []int) bool {
+	visitRecords := p.sample.visitRecords
+	if p.isTyped && !needsProfile && !p.hasEmptyColumns {
+		visitRecords = func(visit recordVisitor) error {
+			return p.sample.visitColumns([]int{p.timeColumn, p.clockColumn, p.fieldColumn}, visit)
+		}
+	}
+	err := visitRecords(func(line int64, cells []row.Value, quotedColumns []int) bool {
 		if fatal = p.checkQuotedCells(line, cells, quotedColumns); fatal != nil {
 			return false
 		}

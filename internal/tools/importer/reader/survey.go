@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -27,13 +29,15 @@ type columnSurvey struct {
 
 	emptyCount  int
 	firstText   string
+	lastWord    []byte         // The last cell that only presentCount counts. Its repetitions need no parsing.
 	variation   string         // Two different cells, for a message. Empty if the column is constant.
 	countByHash map[uint64]int // Of the first maxTrackedValues distinct cells.
 
 	exponentCode, paddedCode         string // Cells like 1E5 and 0010, or empty.
 	unquotedPaddedCode               string
 	hasQuotedCode, hasUnquotedNumber bool
-	integerWidth                     int // The length of all unsigned integers, or -1 if they differ.
+	hasMissingWithComma              bool // --missing matches a cell like -9999,0.
+	integerWidth                     int  // The length of all unsigned integers, or -1 if they differ.
 
 	roundedCount     int // The numbers that match roundedFloatPattern.
 	compactDateCount int // The leading numbers that also read as a date and time, like 1201240950.
@@ -176,25 +180,65 @@ func (p *planner) surveyColumns() error {
 			minCellCount = index + 1
 		}
 	}
+	if p.isTyped {
+		return p.surveyTypedColumns()
+	}
 	return p.sample.visitRecords(func(line int64, cells []row.Value, quotedColumns []int) bool {
-		if len(cells) < minCellCount || !p.isTyped && !p.mayHoldReadings(cells) {
+		if len(cells) < minCellCount || !p.mayHoldReadings(cells) {
 			return true
 		}
 		p.rowCount++
 		for index := range min(len(cells), len(p.columns)) {
-			current := &p.columns[index]
-			if p.isExport && !p.isUnmarkedWide() && current.role != roleTime && current.role != roleTag {
-				continue
+			if current := &p.columns[index]; p.needsSurvey(current) {
+				_, isQuoted := slices.BinarySearch(quotedColumns, index)
+				p.surveyCell(current, line, trimCell(formatValue(&cells[index])), isQuoted)
 			}
-			if p.isTyped && p.sample.types[index].isTimestamp && cells[index].Kind == row.KindInt {
-				current.presentCount++
-				current.dateCount++
-				current.dates.hasClocks = true
-				current.dates.hasDaytime = current.dates.hasDaytime || int64(cells[index].Bits)%int64(dayLength) != 0
-				continue
-			}
-			_, isQuoted := slices.BinarySearch(quotedColumns, index)
-			p.surveyCell(current, line, trimCell(formatValue(&cells[index])), isQuoted)
+		}
+		return true
+	})
+}
+
+func (p *planner) needsSurvey(c *column) bool {
+	return !p.isExport || p.isUnmarkedWide() || c.role == roleTime || c.role == roleTag
+}
+
+// surveyTypedColumns surveys the columns of Parquet in parallel. It skips no row, so they are independent.
+func (p *planner) surveyTypedColumns() error {
+	var workers errgroup.Group
+	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkers))
+	errs := make([]error, len(p.columns))
+	for index := range p.columns {
+		if p.sample.types[index].convert != nil && p.needsSurvey(&p.columns[index]) {
+			workers.Go(func() error { errs[index] = p.surveyTypedColumn(index); return nil })
+		}
+	}
+	_ = workers.Wait() // errs keeps the order of the columns.
+	p.rowCount = p.sample.typedRowCount
+	for index := range p.columns {
+		if p.sample.types[index].convert == nil && p.needsSurvey(&p.columns[index]) {
+			p.columns[index].emptyCount = p.rowCount
+		}
+	}
+	return cmp.Or(errs...)
+}
+
+func (p *planner) surveyTypedColumn(index int) error {
+	surveyed := p.columns[index] // A copy shares no cache line with another goroutine's.
+	defer func() { p.columns[index] = surveyed }()
+	isTimestamp := p.sample.types[index].isTimestamp
+	var buffer []byte
+	return p.sample.visitColumns([]int{index}, func(line int64, cells []row.Value, _ []int) bool {
+		switch cell := &cells[index]; {
+		case isTimestamp && cell.Kind == row.KindInt:
+			surveyed.presentCount++
+			surveyed.dateCount++
+			surveyed.dates.hasClocks = true
+			surveyed.dates.hasDaytime = surveyed.dates.hasDaytime || int64(cell.Bits)%int64(dayLength) != 0
+		case cell.Kind < row.KindBool:
+			buffer = appendNumberText(buffer[:0], cell.Kind, cell.Bits)
+			p.surveyCell(&surveyed, line, buffer, false)
+		default:
+			p.surveyCell(&surveyed, line, trimCell(formatValue(cell)), false)
 		}
 		return true
 	})
@@ -223,7 +267,7 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 	}
 	shape, isPlain := scanPlainNumber(text)
 	if (!isPlain || len(p.missing) > 0) && p.isMissing(text) {
-		p.hasMissingWithComma = p.hasMissingWithComma || shape.mark == ','
+		c.hasMissingWithComma = c.hasMissingWithComma || shape.mark == ','
 		return
 	}
 	c.presentCount++
@@ -241,6 +285,9 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 		c.decimals.addPlainNumber(line, text, shape)
 		return
 	}
+	if bytes.Equal(text, c.lastWord) {
+		return
+	}
 	parsed, isDate := parseCivilTime(text)
 	c.dates.addIntervalEvidence(&parsed)
 	if isDate {
@@ -253,6 +300,8 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 		c.booleanCount++
 	} else if startsWithClock(text) {
 		c.clockCount++
+	} else {
+		c.lastWord = append(c.lastWord[:0], text...)
 	}
 }
 

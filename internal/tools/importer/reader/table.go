@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -98,7 +97,7 @@ type converter struct {
 	*table
 	sink              *rowSink
 	key, validKey     []byte
-	name              []byte
+	name, validName   []byte
 	emptyTagHeader    string // Of a required tag that key lacks, or empty.
 	timeText          []byte // The text of lastTime.
 	lastTime          instant
@@ -163,7 +162,14 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 		if current.role < roleNumber {
 			continue
 		}
-		if current.plainName != nil && len(c.quotedCodeColumns) == 0 {
+		if cell := &cells[index]; current.role == roleTyped && cell.Kind == format.KindMissing {
+			missingCount++
+			continue
+		} else if current.role == roleTyped && current.plainName != nil && cell.Kind != row.KindString && (cell.Kind != row.KindFloat64 || c.isExport) {
+			c.sink.addNumber(current.plainName, cell.Kind, cell.Bits)
+			continue
+		}
+		if current.role == roleNumber && current.plainName != nil && len(c.quotedCodeColumns) == 0 {
 			if kind, bits, ok := parseShortDecimal(cells[index].Text, c.numbers.decimal); ok {
 				c.sink.addNumber(current.plainName, kind, bits)
 				continue
@@ -178,10 +184,11 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 			continue
 		}
 		c.name = append(append(c.name[:0], fieldName...), current.name...)
-		if c.fieldColumn >= 0 {
+		if c.fieldColumn >= 0 && (len(c.name) == 0 || !bytes.Equal(c.name, c.validName)) {
 			if err := checkName(c.name); err != nil {
 				return err
 			}
+			c.validName = append(c.validName[:0], c.name...)
 		}
 		if err := c.sink.addField(c.name, value); err != nil {
 			return fmt.Errorf("column %q: %w", current.header, err)
@@ -248,10 +255,40 @@ func formatValue(cell *row.Value) []byte {
 		return cell.Text
 	case cell.Kind == format.KindMissing:
 		return nil
-	case cell.Type() == row.TypeFloat:
-		return strconv.AppendFloat(nil, cell.Float64(), 'f', -1, 64)
+	case cell.Kind == row.KindBool:
+		return []byte(cell.String())
 	}
-	return []byte(strings.TrimRight(cell.String(), "iu"))
+	return appendNumberText(nil, cell.Kind, cell.Bits)
+}
+
+// appendNumberText appends the shortest digits that identify a number, without an exponent.
+func appendNumberText(dst []byte, kind row.Kind, bits uint64) []byte {
+	const maxUniqueMantissa = 1e15 // Two decimals below it differ as floats.
+	mantissa := int64(bits)
+	switch {
+	case kind == row.KindInt:
+		return strconv.AppendInt(dst, mantissa, 10)
+	case kind == row.KindUint:
+		return strconv.AppendUint(dst, bits, 10)
+	case kind > row.MaxScale || mantissa <= -maxUniqueMantissa || mantissa >= maxUniqueMantissa:
+		return strconv.AppendFloat(dst, row.ToFloat64(kind, bits), 'f', -1, 64)
+	case mantissa < 0:
+		dst, mantissa = append(dst, '-'), -mantissa
+	}
+	scale := int(kind)
+	for scale > 0 && mantissa%10 == 0 {
+		scale, mantissa = scale-1, mantissa/10
+	}
+	var digits [row.MaxScale + 2]byte
+	start := len(digits)
+	for ; mantissa > 0 || scale >= 0; scale, mantissa = scale-1, mantissa/10 {
+		start--
+		if digits[start] = '0' + byte(mantissa%10); scale == 1 {
+			start--
+			digits[start] = '.'
+		}
+	}
+	return append(dst, digits[start:]...)
 }
 
 // readLabel returns a tag value or a field name. Its Unicode spelling stays, as in every other write.
