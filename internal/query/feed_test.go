@@ -331,3 +331,25 @@ func TestFollowingEndsWhileAShardIsUnavailable(t *testing.T) {
 		t.Fatalf("the feed ended with %v after %d cursors, expected %v after 1", err, cursorCount, query.ErrUnavailable)
 	}
 }
+
+func TestFeedKeepsNothingForAnAbsentSubscriber(t *testing.T) {
+	t.Parallel()
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, ShardCount: 2})
+	subscriber := newFeedCopy(t, query.CursorSnapshot, "power")
+	for timestamp := range int64(10) {
+		writeFeedValue(cluster, fmt.Sprint("t", timestamp), "power", timestamp, 1)
+		if err := subscriber.readFeed(t.Context(), cluster.Services[0], int(timestamp)); err != nil && !errors.Is(err, errDisconnected) {
+			t.Fatal(err)
+		}
+		cluster.Flush()
+	}
+	cluster.WaitForReleasedSnapshots()
+	time.Sleep(2 * query.PinCheckInterval) // The flushed memtables are charged meanwhile.
+	for _, service := range cluster.Services {
+		for deadline := time.Now().Add(30 * time.Second); service.CountResources() != [4]int64{}; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the resources in use are %v, expected none", service.CountResources())
+			}
+		}
+	}
+}
