@@ -22,10 +22,21 @@ type valueTexts struct {
 	text             []byte // Has copyBlockBytes of further capacity.
 	offsets, lengths [blockValues]uint32
 	keepsNaNBits     bool // An unusual NaN is printed with its bits, as in CSV.
+	// repeated describes the texts if they are all of one timestamp. Consecutive sources of one device share theirs.
+	repeated repeatedTimestamp
 }
+
+type repeatedTimestamp struct {
+	timestamp, precision int64
+	count                int
+}
+
+// maxScalarValues is the most values that scalar code prints faster than printNumbers, whose latency is that of a whole vector.
+const maxScalarValues = 2
 
 // resetSlots makes v.text count slots of numberSlotBytes.
 func (v *valueTexts) resetSlots(count int) {
+	v.repeated.count = 0
 	v.text = slices.Grow(v.text[:0], blockValues*numberSlotBytes+copyBlockBytes)[:count*numberSlotBytes]
 }
 
@@ -38,7 +49,7 @@ func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 	lengths := v.lengths[:len(kinds)]
 	v.resetSlots(len(kinds))
 	switch {
-	case hasWideKernels:
+	case hasWideKernels && len(kinds) > maxScalarValues:
 		hasRest := printNumbers(v, &kinds[0], &bits[0], len(kinds), &row.PowersOfTen[0])
 		if !hasRest {
 			return
@@ -83,16 +94,21 @@ func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 
 // printTimestamps takes 1 to blockValues timestamps in nanoseconds.
 func (v *valueTexts) printTimestamps(timestamps []int64, table *Table) {
-	v.resetSlots(len(timestamps))
 	// The fields of one row share a timestamp.
 	if count := len(timestamps); count > 1 && timestamps[0] == timestamps[count-1] && slices.Equal(timestamps[1:], timestamps[:count-1]) {
+		repeated := repeatedTimestamp{timestamps[0], table.Precision, count}
+		if v.repeated == repeated {
+			return
+		}
 		v.printTimestamps(timestamps[:1], table)
+		v.repeated = repeated
 		for index := range count {
 			v.offsets[index] = v.offsets[0]
 			v.lengths[index] = v.lengths[0]
 		}
 		return
 	}
+	v.resetSlots(len(timestamps))
 	if hasWideKernels && table.Precision == 1 {
 		hasRest := printLongIntegers(v, &timestamps[0], len(timestamps))
 		if !hasRest {

@@ -181,6 +181,14 @@ func (c *Catalog) AppendNames(list []byte, source row.SourceID, fields []row.Fie
 	return list
 }
 
+// CopyNameIDs stores a positive number for each of fields in dst. Within c, fields have equal numbers exactly if they have equal names.
+func (c *Catalog) CopyNameIDs(dst []uint64, source row.SourceID, fields []row.FieldIndex) {
+	stored := c.findFieldList(source)
+	for index, field := range fields {
+		dst[index] = uint64(stored.getNameID(field)) + 1
+	}
+}
+
 // SkipName returns the list without its first name.
 func (l NameList) SkipName() NameList {
 	length, size := binary.Uvarint(viewBytes(string(l)))

@@ -90,11 +90,14 @@ type Reader struct {
 	nameOrders    NameOrderCache
 	nameBuffer    []byte
 	lastOrder     nameOrder // The previous result of findNameOrder.
+	attachCount   uint64
+	smallOrders   *[smallOrderCount]smallOrder
 }
 
 // Attach makes a new or detached reader read the layers of base from readingsFloor on. cache is nil if they have no memtables.
 func (r *Reader) Attach(base *layers.Reader, cache *Cache, nameOrders NameOrderCache, readingsFloor int64) {
 	r.layers, r.state, r.cache, r.nameOrders, r.readingsFloor = base, base.State(), cache, nameOrders, readingsFloor
+	r.attachCount++
 }
 
 // Detach drops the references to the caches and to the memtables, and keeps the buffers.
@@ -155,6 +158,9 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 
 // findLiveReadings fills r.result from the newest rows or through the cache, if one of them suits the query.
 func (r *Reader) findLiveReadings(selection catalog.Selection, times row.TimeRange) (isServed bool, err error) {
+	if len(selection.Fields) < MinCachedFields && r.copyNewestRow(selection, times) {
+		return true, nil
+	}
 	if r.state.Catalog.IsSparse(selection.Source) { // An entry of the cache has an element per field index.
 		return false, nil
 	}
@@ -181,25 +187,25 @@ func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRan
 	defer search.begin(nil, times)
 	view := r.state.ActiveView()
 	open, isFinished := r.searchMemtable(view, times, 0, maxQuickRows)
-	if !isFinished || r.mayHaveOlderLayer(open) {
+	if !isFinished || r.mayHaveOlderLayer(selection.Source, open) {
 		return false
 	}
 	r.copyCandidates(selection)
 	return true
 }
 
-// mayHaveOlderLayer reports whether a layer before the active memtable may have a reading of the current source within times.
-func (r *Reader) mayHaveOlderLayer(times row.TimeRange) bool {
+// mayHaveOlderLayer reports whether a layer before the active memtable may have a reading of source within times.
+func (r *Reader) mayHaveOlderLayer(source row.SourceID, times row.TimeRange) bool {
 	memtables := r.state.Memtables
 	for index := range len(memtables) - 1 {
-		number := memtables[index].FindNewestRow(r.layers.Source())
+		number := memtables[index].FindNewestRow(source)
 		if number != 0 && memtables[index].Link(number).MaxTimestamp >= times.Min {
 			return true
 		}
 	}
 	current := r.state.Version
 	for rank := len(current.Segments) - 1; rank >= 0 && current.TimeBounds[rank] >= times.Min; rank-- {
-		mayHold, err := current.Segments[rank].MayHold(r.layers.Source(), times)
+		mayHold, err := current.Segments[rank].MayHold(source, times)
 		if mayHold || err != nil || current.LacksTombstones { // The full search reports the errors.
 			return true
 		}

@@ -13,7 +13,7 @@ import (
 const maxListedLatestRows = 4096
 
 // listRows returns the source's rows after a position, in log order. It reports false unless they are few and all
-// in memtables. With skipsOlder, it may omit a row that a later one equals or exceeds in timestamp. The result is valid
+// in memtables. With skipsOlder, it may omit a row that a listed one exceeds in timestamp, or follows with an equal one. The result is valid
 // until the next call. It needs no tombstones, because the store discards the cache at a deletion.
 func (r *Reader) listRows(source row.SourceID, after memtable.Position, skipsOlder bool) ([]row.Row, bool) {
 	views := r.state.ListMemtablesFrom(after)
@@ -34,9 +34,13 @@ func (r *Reader) listMemtableRows(view *memtable.View, newest, last uint32, skip
 	if newest <= last {
 		return true
 	}
-	if link := view.Link(newest); skipsOlder && view.ReadRow(link).Timestamp() == link.MaxTimestamp {
-		r.search.rows = append(r.search.rows, view.ReadRow(link))
-		return true
+	for number, lateCount := newest, 0; skipsOlder && number > last && lateCount < maxQuickRows; lateCount++ {
+		link := view.Link(number)
+		if encoded := view.ReadRow(link); encoded.Timestamp() == link.MaxTimestamp {
+			r.search.rows = append(r.search.rows, encoded)
+			return true
+		}
+		number = link.Previous
 	}
 	rows := r.search.rows
 	first := len(rows)
