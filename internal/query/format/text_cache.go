@@ -88,10 +88,10 @@ func (c *TextCache) acquireText(run *pages.LatestRun, precision int64, appendSou
 	if run.CountReadings() < minCachedReadings || limitBytes < 2*textHeadroomBytes {
 		return nil
 	}
-	entry := &cachedText{key: textKey{run.ComputeKey(), precision}}
-	run.ComputeFingerprint(&entry.fingerprint)
-	isRepeating := c.recordQuery(entry)
-	if text := c.findText(entry); text != nil {
+	key := textKey{run.ComputeKey(), precision}
+	fingerprint := run.ComputeFingerprint()
+	isRepeating := c.recordQuery(key, fingerprint.ComputeChecksum())
+	if text := c.findText(key, fingerprint); text != nil {
 		c.reusedBytes.Add(float64(text.SizeBytes))
 		return text
 	}
@@ -110,19 +110,19 @@ func (c *TextCache) acquireText(run *pages.LatestRun, precision int64, appendSou
 		}
 		return nil
 	})
-	if entry.text = builder.Finish(); entry.text != nil {
-		c.printedBytes.Add(float64(entry.text.SizeBytes))
-		c.insertEntry(entry)
+	text := builder.Finish()
+	if text != nil {
+		c.printedBytes.Add(float64(text.SizeBytes))
+		c.insertEntry(&cachedText{key: key, fingerprint: fingerprint.Clone(), text: text})
 	}
-	return entry.text
+	return text
 }
 
-// recordQuery reports whether the run of requested is worth caching.
-func (c *TextCache) recordQuery(requested *cachedText) (isRepeating bool) {
-	checksum := requested.fingerprint.ComputeChecksum()
+// recordQuery reports whether the run with the given key is worth caching.
+func (c *TextCache) recordQuery(key textKey, checksum uint32) (isRepeating bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	history := &c.histories[requested.key.run%historyCount]
+	history := &c.histories[key.run%historyCount]
 	history.repeats <<= 1
 	if history.checksum == checksum {
 		history.repeats |= 1
@@ -131,16 +131,16 @@ func (c *TextCache) recordQuery(requested *cachedText) (isRepeating bool) {
 	return bits.OnesCount8(history.repeats) >= minRepeatCount
 }
 
-// findText returns a new reference to the text with the key and the fingerprint of requested, or nil. It drops an outdated one.
-func (c *TextCache) findText(requested *cachedText) *zerocopy.Buffer {
+// findText returns a new reference to the text with the given key and fingerprint, or nil. It drops an outdated one.
+func (c *TextCache) findText(key textKey, fingerprint *pages.RunFingerprint) *zerocopy.Buffer {
 	c.mutex.Lock()
-	element := c.elements[requested.key]
+	element := c.elements[key]
 	if element == nil {
 		c.mutex.Unlock()
 		return nil
 	}
 	entry := element.Value.(*cachedText)
-	if !entry.fingerprint.Equal(&requested.fingerprint) {
+	if !entry.fingerprint.Equal(fingerprint) {
 		c.removeAndUnlock(element)
 		return nil
 	}

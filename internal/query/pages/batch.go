@@ -31,6 +31,8 @@ type LatestBatch struct {
 	kinds      []row.Kind
 	text       []byte // The key and then the strings of each source.
 	nameBytes  int    // Of the lists that may be the batch's alone.
+	// fingerprint is the memory of LatestRun.ComputeFingerprint.
+	fingerprint RunFingerprint
 }
 
 // batchSource locates a source in the arrays of its batch.
@@ -55,7 +57,8 @@ func (b *LatestBatch) Release() {
 // Reset empties b and keeps its memory.
 func (b *LatestBatch) Reset() {
 	clear(b.sources)
-	*b = LatestBatch{sources: b.sources[:0], timestamps: b.timestamps[:0], bits: b.bits[:0], kinds: b.kinds[:0], text: b.text[:0]}
+	clear(b.fingerprint.sources[:cap(b.fingerprint.sources)])
+	*b = LatestBatch{sources: b.sources[:0], timestamps: b.timestamps[:0], bits: b.bits[:0], kinds: b.kinds[:0], text: b.text[:0], fingerprint: b.fingerprint}
 }
 
 // SizeBytes returns the memory that the content of b takes.

@@ -82,8 +82,9 @@ type sourceShape struct {
 	keyBytes, textBytes uint32
 }
 
-// ComputeFingerprint replaces the content of dst.
-func (r *LatestRun) ComputeFingerprint(dst *RunFingerprint) {
+// ComputeFingerprint returns a value that is valid during the visitor's call.
+func (r *LatestRun) ComputeFingerprint() *RunFingerprint {
+	dst := &r.batch.fingerprint
 	dst.sources = slices.Grow(dst.sources[:0], len(r.sources))
 	for index := range r.sources {
 		source := &r.sources[index]
@@ -94,11 +95,17 @@ func (r *LatestRun) ComputeFingerprint(dst *RunFingerprint) {
 		hashElements(r.batch.timestamps[first.start:last.end]), hashElements(r.batch.bits[first.start:last.end]),
 		hashElements(r.batch.kinds[first.start:last.end]), hashElements(r.batch.text[first.keyStart:last.limit]),
 	}
+	return dst
 }
 
 func hashElements[Element ~uint8 | ~int64 | ~uint64](elements []Element) xxh3.Uint128 {
 	sizeBytes := len(elements) * int(unsafe.Sizeof(Element(0)))
 	return xxh3.Hash128Seed(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), sizeBytes), contentSeed)
+}
+
+// Clone returns a copy that stays valid.
+func (f *RunFingerprint) Clone() RunFingerprint {
+	return RunFingerprint{slices.Clone(f.sources), f.digests}
 }
 
 // ComputeChecksum returns a short hash, which suits estimates only.
