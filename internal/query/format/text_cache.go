@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,11 +40,11 @@ type TextCache struct {
 	budget                    *memory.Budget
 	pool                      zerocopy.Pool
 	printedBytes, reusedBytes prometheus.Counter
+	isExpiryScheduled         atomic.Bool
 
-	mutex             sync.Mutex
-	elements          map[textKey]*list.Element
-	entries           list.List // Of *cachedText, the least recently used one first.
-	isExpiryScheduled bool
+	mutex    sync.Mutex
+	elements map[textKey]*list.Element
+	entries  list.List // Of *cachedText, the least recently used one first.
 	// histories is indexed by a hash of the key. A collision only misjudges which runs repeat.
 	histories [historyCount]runHistory
 }
@@ -98,7 +99,8 @@ func (c *TextCache) acquireText(run *pages.LatestRun, precision int64, appendSou
 	if !isRepeating {
 		return nil
 	}
-	c.evictWhile(func(*cachedText) bool { return c.pool.SizeBytes() > limitBytes-textHeadroomBytes })
+	c.evictWhile(func(*cachedText) bool { return c.pool.UsedBytes() > limitBytes-textHeadroomBytes })
+	defer c.scheduleExpiry()
 	builder := c.pool.NewBuilder(limitBytes)
 	if cap(builder.AvailableBuffer()) == 0 {
 		builder.Finish().Release()
@@ -134,17 +136,16 @@ func (c *TextCache) recordQuery(key textKey, checksum uint32) (isRepeating bool)
 // findText returns a new reference to the text with the given key and fingerprint, or nil. It drops an outdated one.
 func (c *TextCache) findText(key textKey, fingerprint *pages.RunFingerprint) *zerocopy.Buffer {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	element := c.elements[key]
 	if element == nil {
-		c.mutex.Unlock()
 		return nil
 	}
 	entry := element.Value.(*cachedText)
 	if !entry.fingerprint.Equal(fingerprint) {
-		c.removeAndUnlock(element)
+		c.removeEntry(element)
 		return nil
 	}
-	defer c.mutex.Unlock()
 	entry.lastUse = time.Now()
 	c.entries.MoveToBack(element)
 	entry.text.Retain()
@@ -154,9 +155,6 @@ func (c *TextCache) findText(key textKey, fingerprint *pages.RunFingerprint) *ze
 func (c *TextCache) insertEntry(entry *cachedText) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isExpiryScheduled {
-		c.scheduleExpiry()
-	}
 	if c.elements[entry.key] == nil { // Otherwise a concurrent query has printed the run too.
 		entry.text.Retain()
 		entry.lastUse = time.Now()
@@ -164,42 +162,37 @@ func (c *TextCache) insertEntry(entry *cachedText) {
 	}
 }
 
-// removeAndUnlock releases the text after the mutex, since that may take a system call.
-func (c *TextCache) removeAndUnlock(element *list.Element) {
+// removeEntry requires the mutex.
+func (c *TextCache) removeEntry(element *list.Element) {
 	entry := c.entries.Remove(element).(*cachedText)
 	delete(c.elements, entry.key)
-	c.mutex.Unlock()
 	entry.text.Release()
 }
 
 // evictWhile removes the least recently used entry while that satisfies mustEvict.
 func (c *TextCache) evictWhile(mustEvict func(*cachedText) bool) {
-	for {
-		c.mutex.Lock()
-		oldest := c.entries.Front()
-		if oldest == nil || !mustEvict(oldest.Value.(*cachedText)) {
-			c.mutex.Unlock()
-			return
-		}
-		c.removeAndUnlock(oldest)
-	}
-}
-
-// scheduleExpiry requires the mutex.
-func (c *TextCache) scheduleExpiry() {
-	c.isExpiryScheduled = true
-	time.AfterFunc(textIdleTime, func() { c.expireTexts(time.Now().Add(-textIdleTime)) })
-}
-
-// expireTexts drops the texts that were last used before cutoff, and repeats itself while there are others.
-func (c *TextCache) expireTexts(cutoff time.Time) {
-	c.evictWhile(func(entry *cachedText) bool { return entry.lastUse.Before(cutoff) })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.entries.Len() > 0 {
-		c.scheduleExpiry()
-		return
+	for oldest := c.entries.Front(); oldest != nil && mustEvict(oldest.Value.(*cachedText)); oldest = c.entries.Front() {
+		c.removeEntry(oldest)
 	}
-	c.isExpiryScheduled = false
-	c.pool.ReleaseOpenPages()
+}
+
+// scheduleExpiry must follow each growth of the pool.
+func (c *TextCache) scheduleExpiry() {
+	if c.isExpiryScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(textIdleTime, func() {
+			c.isExpiryScheduled.Store(false)
+			c.expireTexts(time.Now().Add(-textIdleTime))
+			if c.pool.SizeBytes() > 0 {
+				c.scheduleExpiry()
+			}
+		})
+	}
+}
+
+// expireTexts drops the texts that were last used before cutoff, and frees their memory.
+func (c *TextCache) expireTexts(cutoff time.Time) {
+	c.evictWhile(func(entry *cachedText) bool { return entry.lastUse.Before(cutoff) })
+	c.pool.Trim()
 }

@@ -17,7 +17,7 @@ func TestBlockedWritesOfBuffers(t *testing.T) {
 	content := make([]byte, 4*zerocopy.PageBytes+12345)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	var pool zerocopy.Pool
-	defer pool.ReleaseOpenPages()
+	defer pool.Trim()
 	builder := pool.NewBuilder(8 * zerocopy.PageBytes)
 	builder.Append(content)
 	buffer := builder.Finish()

@@ -20,6 +20,9 @@ type Pool struct {
 	pageCount int64
 	// openPages have unused bytes and no writer. The list has a reference to each.
 	openPages []*page
+	// releasedPages have no reference. Each is unmapped just before the next page is requested, so that the kernel usually returns
+	// the same memory. A page that stays free gets split by other allocations, or a virtual machine gives it back to its host.
+	releasedPages []*page
 }
 
 type page struct {
@@ -31,9 +34,24 @@ type page struct {
 
 func (p *page) release() {
 	if p.referenceCount.Add(-1) == 0 {
-		unmapPage(p.data[:PageBytes])
-		p.pool.unreservePage()
+		p.pool.pushPage(&p.pool.releasedPages, p)
 	}
+}
+
+func (p *Pool) pushPage(stack *[]*page, pushed *page) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	*stack = append(*stack, pushed)
+}
+
+// popPage returns nil if stack is empty.
+func (p *Pool) popPage(stack *[]*page) (popped *page) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if last := len(*stack) - 1; last >= 0 {
+		popped, *stack = (*stack)[last], (*stack)[:last]
+	}
+	return popped
 }
 
 func (p *Pool) reservePage(limitBytes int64) (isReserved bool) {
@@ -51,36 +69,50 @@ func (p *Pool) unreservePage() {
 	p.pageCount--
 }
 
-// SizeBytes returns the memory of all pages, which includes the released buffers that share a page with another.
+// unmapReleasedPage reports whether there was one.
+func (p *Pool) unmapReleasedPage() bool {
+	released := p.popPage(&p.releasedPages)
+	if released != nil {
+		unmapPage(released.data[:PageBytes])
+		p.unreservePage()
+	}
+	return released != nil
+}
+
+// SizeBytes returns the memory of all pages.
 func (p *Pool) SizeBytes() int64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.pageCount * PageBytes
 }
 
-// ReleaseOpenPages frees the pages that only await further buffers.
-func (p *Pool) ReleaseOpenPages() {
-	for open := p.takeOpenPage(); open != nil; open = p.takeOpenPage() {
-		open.release()
-	}
-}
-
-func (p *Pool) takeOpenPage() (open *page) {
+// UsedBytes returns the memory of the pages that have a buffer or await one.
+func (p *Pool) UsedBytes() int64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if last := len(p.openPages) - 1; last >= 0 {
-		open, p.openPages = p.openPages[last], p.openPages[:last]
+	return (p.pageCount - int64(len(p.releasedPages))) * PageBytes
+}
+
+// Trim frees the pages that have neither a buffer nor a builder.
+func (p *Pool) Trim() {
+	for open := p.popPage(&p.openPages); open != nil; open = p.popPage(&p.openPages) {
+		open.release()
 	}
-	return open
+	for p.unmapReleasedPage() {
+		continue
+	}
 }
 
 // acquirePage returns a page with unused bytes, or nil.
 func (p *Pool) acquirePage(limitBytes int64) *page {
-	if open := p.takeOpenPage(); open != nil {
+	if open := p.popPage(&p.openPages); open != nil {
 		return open
 	}
-	if !p.reservePage(limitBytes) {
-		return nil
+	p.unmapReleasedPage()
+	for !p.reservePage(limitBytes) {
+		if !p.unmapReleasedPage() {
+			return nil
+		}
 	}
 	data := mapPage()
 	if data == nil {
@@ -180,9 +212,7 @@ func (b *Builder) fillPage(data []byte) (count int) {
 // Finish returns the buffer with one reference, or nil if an Append has failed.
 func (b *Builder) Finish() *Buffer {
 	if b.current != nil {
-		b.pool.mutex.Lock()
-		defer b.pool.mutex.Unlock()
-		b.pool.openPages = append(b.pool.openPages, b.current)
+		b.pool.pushPage(&b.pool.openPages, b.current)
 	}
 	return b.buffer
 }

@@ -58,7 +58,7 @@ func TestBuffersSharePagesAndReleaseThem(t *testing.T) {
 		}
 		buffer.Release()
 	}
-	pool.ReleaseOpenPages()
+	pool.Trim()
 	if pool.SizeBytes() != 0 || CountResidentBytes() != otherBytes || Contains(make([]byte, 1)) {
 		t.Errorf("the pool keeps %d bytes and the process %d, expected none", pool.SizeBytes(), CountResidentBytes())
 	}
@@ -67,9 +67,10 @@ func TestBuffersSharePagesAndReleaseThem(t *testing.T) {
 func TestBuilderFailsAtItsLimit(t *testing.T) {
 	var pool Pool
 	builder := pool.NewBuilder(2 * PageBytes)
-	if builder.Append(make([]byte, 2*PageBytes+1)) || builder.Append([]byte{1}) || builder.Finish() != nil || pool.SizeBytes() != 0 {
-		t.Errorf("a buffer past the limit was built, or left %d bytes in the pool", pool.SizeBytes())
+	if builder.Append(make([]byte, 2*PageBytes+1)) || builder.Append([]byte{1}) || builder.Finish() != nil || pool.UsedBytes() != 0 {
+		t.Errorf("a buffer past the limit was built, or left %d bytes in use", pool.UsedBytes())
 	}
+	pool.Trim()
 }
 
 // On loopback the receiver's queue refers to the sender's pages, long after the acknowledgment.
@@ -99,7 +100,7 @@ func TestSentBytesOutlastTheReuseOfTheirAddresses(t *testing.T) {
 		}
 	})
 	buffer.Release()
-	pool.ReleaseOpenPages()
+	pool.Trim()
 	clear(extent) // As the next buffer at this address would overwrite it.
 	_ = unix.Madvise(extent, unix.MADV_DONTNEED)
 	received := make([]byte, len(content))

@@ -15,7 +15,7 @@ func SkipWithoutPages(t *testing.T) {
 	builder := pool.NewBuilder(zerocopy.PageBytes)
 	hasPage := builder.AvailableBuffer() != nil
 	builder.Finish().Release()
-	pool.ReleaseOpenPages()
+	pool.Trim()
 	if !hasPage {
 		t.Skip("the kernel provides no transparent huge pages, or refuses vmsplice")
 	}
