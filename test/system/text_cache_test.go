@@ -39,7 +39,7 @@ func TestRepeatedFarmPanelIsReusedUntilAWrite(t *testing.T) {
 				t.Fatalf("round %d: the answer of %d bytes differs from the expected one of %d", round, len(actual), len(expected))
 			}
 		}
-		if answerCount := (node.ReadMetric(metric) - startBytes) / float64(len(expected)); round > 0 && answerCount < repeatCount-1.1 {
+		if answerCount := (node.ReadMetric(metric) - startBytes) / float64(len(expected)); answerCount < repeatCount-1.1 {
 			zerocopytest.SkipWithoutPages(t)
 			t.Errorf("round %d: the text of %.1f of %d equal answers was reused, expected that of all but the first", round, answerCount, repeatCount)
 		}

@@ -3,7 +3,6 @@ package format
 import (
 	"container/list"
 	"errors"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,10 +24,6 @@ const (
 	textHeadroomBytes = 4 * zerocopy.PageBytes
 	// textIdleTime is how long an unused text is kept, at least. It is dropped within twice that time.
 	textIdleTime = 10 * time.Second
-	// Printing into new pages costs more than into a reused buffer. So a run is cached only if it was
-	// unchanged in minRepeatCount of its last eight queries.
-	minRepeatCount = 2
-	historyCount   = 1 << 14
 )
 
 var errNoTextMemory = errors.New("the text cache has no memory")
@@ -45,13 +40,6 @@ type TextCache struct {
 	mutex    sync.Mutex
 	elements map[textKey]*list.Element
 	entries  list.List // Of *cachedText, the least recently used one first.
-	// histories is indexed by a hash of the key. A collision only misjudges which runs repeat.
-	histories [historyCount]runHistory
-}
-
-type runHistory struct {
-	checksum uint32 // Of the last query.
-	repeats  uint8  // One bit per query, set if it had the checksum of the previous one.
 }
 
 // textKey identifies the series of a run, so that the text of new readings replaces that of the old ones.
@@ -83,7 +71,7 @@ func NewTextCache(budget *memory.Budget, registerer prometheus.Registerer) *Text
 }
 
 // acquireText returns the concatenation of what appendSource prints for the sources of run, which the caller must release.
-// It returns nil if the run is too short or rarely repeats, or if there is no memory.
+// It returns nil if the run is too short, or if there is no memory.
 func (c *TextCache) acquireText(run *pages.LatestRun, precision int64, appendSource func([]byte, *pages.LatestReadings) []byte) *zerocopy.Buffer {
 	limitBytes := c.budget.CacheCapacityBytes() / textCacheDivisor
 	if run.CountReadings() < minCachedReadings || limitBytes < 2*textHeadroomBytes {
@@ -91,13 +79,9 @@ func (c *TextCache) acquireText(run *pages.LatestRun, precision int64, appendSou
 	}
 	key := textKey{run.ComputeKey(), precision}
 	fingerprint := run.ComputeFingerprint()
-	isRepeating := c.recordQuery(key, fingerprint.ComputeChecksum())
 	if text := c.findText(key, fingerprint); text != nil {
 		c.reusedBytes.Add(float64(text.SizeBytes))
 		return text
-	}
-	if !isRepeating {
-		return nil
 	}
 	c.evictWhile(func(*cachedText) bool { return c.pool.UsedBytes() > limitBytes-textHeadroomBytes })
 	defer c.scheduleExpiry()
@@ -118,19 +102,6 @@ func (c *TextCache) acquireText(run *pages.LatestRun, precision int64, appendSou
 		c.insertEntry(&cachedText{key: key, fingerprint: fingerprint.Clone(), text: text})
 	}
 	return text
-}
-
-// recordQuery reports whether the run with the given key is worth caching.
-func (c *TextCache) recordQuery(key textKey, checksum uint32) (isRepeating bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	history := &c.histories[key.run%historyCount]
-	history.repeats <<= 1
-	if history.checksum == checksum {
-		history.repeats |= 1
-	}
-	history.checksum = checksum
-	return bits.OnesCount8(history.repeats) >= minRepeatCount
 }
 
 // findText returns a new reference to the text with the given key and fingerprint, or nil. It drops an outdated one.

@@ -85,10 +85,10 @@ func checkFarms(t *testing.T, cache *TextCache, precision int64, farms ...[]test
 	return float64(zeroCopyBytes) / float64(len(actual))
 }
 
-// repeatFarms repeats a query until the cache serves it.
+// repeatFarms makes a query twice, so that the cache serves it.
 func repeatFarms(t *testing.T, cache *TextCache, farms ...[]testSource) (zeroCopyShare float64) {
 	t.Helper()
-	for range minRepeatCount + 2 {
+	for range 2 {
 		zeroCopyShare = checkFarms(t, cache, 1, farms...)
 	}
 	return zeroCopyShare
@@ -143,22 +143,22 @@ func TestTextCacheJoinsCachedAndPrintedRuns(t *testing.T) {
 	}
 }
 
-func TestTextCachePrintsOnlyRepeatedRunsAndOnlyOnce(t *testing.T) {
+func TestTextCacheKeepsOneTextPerRun(t *testing.T) {
 	cache := newTestTextCache(t, 4<<30)
 	farm := generateFarm("f", 64)
+	for range 10 {
+		checkFarms(t, cache, 1, farm)
+	}
+	if cache.pool.SizeBytes() != zerocopy.PageBytes {
+		zerocopytest.SkipWithoutPages(t)
+		t.Errorf("10 equal answers took %d bytes, expected one page", cache.pool.SizeBytes())
+	}
 	for range 20 {
 		farm[0].readings.Timestamps[0]++
 		checkFarms(t, cache, 1, farm)
 	}
-	if cache.pool.SizeBytes() != 0 {
-		t.Errorf("readings that never repeat took %d bytes, expected 0", cache.pool.SizeBytes())
-	}
-	for range 10 {
-		repeatFarms(t, cache, farm)
-	}
-	if cache.pool.SizeBytes() != zerocopy.PageBytes {
-		zerocopytest.SkipWithoutPages(t)
-		t.Errorf("40 equal answers took %d bytes, expected one page", cache.pool.SizeBytes())
+	if cache.pool.SizeBytes() > 2*zerocopy.PageBytes {
+		t.Errorf("20 versions of a run took %d bytes, expected at most two pages", cache.pool.SizeBytes())
 	}
 }
 

@@ -108,9 +108,6 @@ func (f *RunFingerprint) Clone() RunFingerprint {
 	return RunFingerprint{slices.Clone(f.sources), f.digests}
 }
 
-// ComputeChecksum returns a short hash, which suits estimates only.
-func (f *RunFingerprint) ComputeChecksum() uint32 { return uint32(f.digests[0].Lo ^ f.digests[1].Hi) }
-
 // Equal reports whether the two runs have the same content.
 func (f *RunFingerprint) Equal(other *RunFingerprint) bool {
 	return f.digests == other.digests && slices.Equal(f.sources, other.sources)
