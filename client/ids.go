@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"unique"
@@ -106,6 +107,7 @@ func (s *shardIDs) learnResolution(part binarywrite.Part, result *binarywrite.Re
 		s.nameIDs = map[string]uint32{}
 		s.fields = map[fieldKey]row.FieldIndex{}
 	}
+	var lastKey, lastNames []byte
 	for ordinal, rows := 0, part.Rows; len(rows) > 0; ordinal++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
@@ -114,11 +116,12 @@ func (s *shardIDs) learnResolution(part binarywrite.Part, result *binarywrite.Re
 			continue
 		}
 		id, indexes, rest, err := row.NextResolution(resolution, nil)
-		isLearned := err == nil && s.learnRow(current, id, indexes)
-		if !isLearned {
+		key, names := current.Names()
+		isRepeated := lastNames != nil && bytes.Equal(key, lastKey) && bytes.Equal(names, lastNames)
+		if err != nil || !isRepeated && !s.learnRow(current, id, indexes) {
 			return
 		}
-		resolution = rest
+		resolution, lastKey, lastNames = rest, key, names
 	}
 }
 

@@ -23,6 +23,8 @@ type job struct {
 	// mergeErrors holds, by file index, the error that applies unless the cluster already has all readings of that file.
 	mergeErrors map[int]error
 	refusedRows positionSet
+	// definesSeries tells, for each block of all files, whether some series first occurs in it.
+	definesSeries []bool
 }
 
 // positionSet is a sparse bit set.
@@ -84,7 +86,9 @@ func (j *job) surveyFiles(ctx context.Context, checksMeasurements bool) error {
 			j.summary.MissingCount += b.MissingCount
 			j.readingCounts[fileIndex] += b.ReadingCount
 			j.recordRejections(fileIndex, b.Rejected)
+			seriesCount := len(j.index.series)
 			j.duplicates.noteBlock(fileIndex, b)
+			j.definesSeries = append(j.definesSeries, len(j.index.series) > seriesCount)
 			if set != nil {
 				set.addBlock(b)
 			}
@@ -215,7 +219,8 @@ func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissi
 		for _, fieldCount := range b.FieldCounts {
 			sentCount += int64(fieldCount)
 		}
-		return sender.sendBlock(ctx, b, &pendingBlock{index: blockIndex, fileIndex: fileIndex, skipped: omitted.SkippedCounts})
+		definesSeries := blockIndex < len(j.definesSeries) && j.definesSeries[blockIndex]
+		return sender.sendBlock(ctx, b, &pendingBlock{index: blockIndex, fileIndex: fileIndex, skipped: omitted.SkippedCounts, definesSeries: definesSeries})
 	})
 	if err == nil {
 		err = sender.awaitAll(ctx)

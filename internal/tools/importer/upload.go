@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,10 @@ const (
 	checkpointInterval = time.Second
 	// finalWaitTimeout is how long a failed import waits for each further pending block.
 	finalWaitTimeout = 100 * time.Millisecond
+	// definitionTimeout is how long the other rows of a block wait for those that define its series.
+	definitionTimeout = time.Second
+	// minRowsPerDefinition is the average from which that wait is worth its time.
+	minRowsPerDefinition = 64
 )
 
 // uploader sends blocks. The client keeps the order of those that overlap, and divides those that are too large.
@@ -38,7 +43,15 @@ type pendingBlock struct {
 	skipped     SkippedCounts
 	lines       []int64
 	fieldCounts []int32
-	receipt     *client.Receipt // Nil for a block without rows.
+	// definesSeries means that the block has the first readings of some series.
+	definesSeries bool
+	batches       []sentBatch // Empty for a block without rows.
+}
+
+// sentBatch holds the rows from firstRow on of a pendingBlock.
+type sentBatch struct {
+	receipt  *client.Receipt
+	firstRow int
 }
 
 // sendBlock completes sent, which describes b.
@@ -52,34 +65,77 @@ func (u *uploader) sendBlock(ctx context.Context, b *reader.Block, sent *pending
 		u.pending = append(u.pending, sent)
 		return nil
 	}
+	rest := b
+	if sent.definesSeries {
+		if first, others := splitDefinitions(b); len(b.Lines) >= minRowsPerDefinition*len(first.Lines) {
+			if err := u.sendBatch(ctx, first, sent); err != nil {
+				return err
+			}
+			waitCtx, cancel := context.WithTimeout(ctx, min(definitionTimeout, u.config.Timeout))
+			_ = sent.batches[0].receipt.Wait(waitCtx) // awaitBlock reports the outcome.
+			cancel()
+			rest = others
+		}
+	}
+	if err = u.sendBatch(ctx, rest, sent); err == nil {
+		u.pending = append(u.pending, sent)
+	}
+	return err
+}
+
+// splitDefinitions separates the first row of each source and list of fields from the other rows. The answer to the former
+// gives the client the IDs for the latter, which then cost the cluster a fraction. The order is free, since no reading occurs twice.
+func splitDefinitions(b *reader.Block) (first, others *reader.Block) {
+	first, others = &reader.Block{}, &reader.Block{Rows: make([]byte, 0, len(b.Rows))}
+	isSeen := map[uint64]bool{}
+	rowIndex := 0
+	for line, current := range b.AllRows() {
+		key, names := current.Names()
+		target := others
+		if hash := xxh3.HashSeed(names, xxh3.Hash(key)); !isSeen[hash] {
+			isSeen[hash], target = true, first
+		}
+		target.Rows, target.Lines, target.FieldCounts = append(target.Rows, current...), append(target.Lines, line), append(target.FieldCounts, b.FieldCounts[rowIndex])
+		rowIndex++
+	}
+	return first, others
+}
+
+// sendBatch adds the rows of b to sent.
+func (u *uploader) sendBatch(ctx context.Context, b *reader.Block, sent *pendingBlock) error {
 	u.batch.Reset()
 	// A resumed import may omit other readings of the block, so the ID includes the content.
 	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", u.checkpoint.ImportID, sent.index, xxh3.Hash(b.Rows))
 	if err := u.batch.AddEncodedRows(b.Rows); err != nil {
 		return err
 	}
-	sent.lines, sent.fieldCounts = slices.Clone(b.Lines), slices.Clone(b.FieldCounts)
-	if sent.receipt, err = u.config.Client.Send(ctx, &u.batch); err == nil {
-		u.pending = append(u.pending, sent)
-	}
+	receipt, err := u.config.Client.Send(ctx, &u.batch)
+	sent.batches = append(sent.batches, sentBatch{receipt, len(sent.lines)})
+	sent.lines, sent.fieldCounts = append(sent.lines, b.Lines...), append(sent.fieldCounts, b.FieldCounts...)
 	return err
 }
 
-// awaitBlock waits for the batch of a block, and returns the rows that the cluster refused.
+// awaitBlock waits for the batches of a block, and returns the rows that the cluster refused, in the order of the file.
 func (u *uploader) awaitBlock(ctx context.Context, b *pendingBlock) (refused []client.RefusedRow, err error) {
-	if b.receipt == nil {
-		return nil, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, u.config.Timeout)
 	defer cancel()
-	err = b.receipt.Wait(ctx)
-	if refusal, isRefused := errors.AsType[*client.RefusedRowsError](err); isRefused {
-		return refusal.Rows, nil
+	for _, batch := range b.batches {
+		err := batch.receipt.Wait(ctx)
+		if refusal, isRefused := errors.AsType[*client.RefusedRowsError](err); isRefused {
+			for _, refusedRow := range refusal.Rows {
+				refusedRow.Index += batch.firstRow
+				refused = append(refused, refusedRow)
+			}
+		} else if errors.Is(err, context.DeadlineExceeded) {
+			return nil, fmt.Errorf("no acknowledgment within --timeout %v: %w", u.config.Timeout, err)
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("no acknowledgment within --timeout %v: %w", u.config.Timeout, err)
-	}
-	return nil, err
+	slices.SortFunc(refused, func(first, second client.RefusedRow) int {
+		return cmp.Compare(b.lines[first.Index], b.lines[second.Index])
+	})
+	return refused, nil
 }
 
 func (u *uploader) awaitOldest(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
@@ -19,6 +20,9 @@ import (
 
 // maxDecodedRows is the number of rows that are decoded together, column by column.
 const maxDecodedRows = 256
+
+// headerBufferBytes covers most page headers.
+const headerBufferBytes = 256
 
 // columnReader reads one value per row from a column chunk without repetition.
 type columnReader struct {
@@ -176,13 +180,14 @@ func (r *columnReader) readNextPage() error {
 
 // parseNextHeader returns the header of the data page that the library reads next.
 func (r *columnReader) parseNextHeader() (header parquetformat.PageHeader, err error) {
-	decoder := thrift.NewDecoder(pageHeaderReader{new(thrift.CompactProtocol).NewReader(r.headers), r.headers.Size()})
 	for {
+		buffered := bufio.NewReaderSize(r.headers, headerBufferBytes)
+		decoder := thrift.NewDecoder(pageHeaderReader{new(thrift.CompactProtocol).NewReader(buffered), r.headers.Size()})
 		header = parquetformat.PageHeader{}
 		if err := decoder.Decode(&header); err != nil {
 			return header, err
 		}
-		offset, _ := r.headers.Seek(0, io.SeekCurrent) // This cannot fail.
+		offset, _ := r.headers.Seek(-int64(buffered.Buffered()), io.SeekCurrent) // This cannot fail.
 		if err := checkPageSizes(&header, r.metadata, r.headers, offset); err != nil {
 			return header, err
 		}
