@@ -384,3 +384,11 @@ The runs on separate machines had the setup of the fourth review, for 13 minutes
 
 In each run, one power loss of all six fell into a partition and also removed the witnesses. No node found its WAL behind its witness more often than its disk was erased or replaced.
 Separate machines ran without TLS. Splits, upgrades and faults of the S3 server were not part of these runs, and no check confirms that an answer was compressed.
+
+## A refusal restarted the dashboards' final check
+
+On a machine with a load average over 100, four runs of `TestRandomFaults` ended with "long_query requests … have queued" after the last write. The background load still runs then.
+A log of the admission queue showed the intended behavior: writes were slow, so long queries were spaced by up to 640 ms, and some waited past 2 s. No memory had leaked.
+
+The check sends about 35 queries per node and consistency level, and began them all again after any 503, so it needed that many successes in a row. It now repeats only the refused query.
+The queries, the comparisons and the 90 s for all nodes are the same, and a follower's stale answer still restarts the whole list.

@@ -207,17 +207,25 @@ func (w *Workload) collectVersions(getVersion func(*turbine) int) (versions Vers
 
 // VerifyCopy requires another cluster, such as a restored one, to show versions from first to last.
 func (w *Workload) VerifyCopy(client *apiclient.Client, baseURL string, first, last Versions) error {
-	return w.verifyEachKind(client, baseURL, false, first, last)
+	return w.verifyEachKind(client, baseURL, false, first, last, time.Time{})
 }
 
-func (w *Workload) verifyEachKind(client *apiclient.Client, baseURL string, isFollower bool, first, last Versions) error {
+// verifyEachKind repeats an unavailable query until deadline, since a node under load may refuse any of them.
+func (w *Workload) verifyEachKind(client *apiclient.Client, baseURL string, isFollower bool, first, last Versions, deadline time.Time) error {
 	random := rand.New(rand.NewPCG(w.options.Seed, 199))
 	queries := []*query{w.buildFullQuery()}
 	for _, kind := range w.QueryKinds() {
 		queries = append(queries, w.drawQuery(random, kind), w.drawQuery(random, kind))
 	}
 	for _, q := range queries {
-		if err := w.checkQuery(client, baseURL, q, isFollower, first, func() Versions { return last }); err != nil && !errors.Is(err, errUnchecked) {
+		check := func() error {
+			return w.checkQuery(client, baseURL, q, isFollower, first, func() Versions { return last })
+		}
+		err := check()
+		for ; errors.Is(err, apiclient.ErrUnavailable) && time.Now().Before(deadline); err = check() {
+			time.Sleep(200 * time.Millisecond)
+		}
+		if err != nil && !errors.Is(err, errUnchecked) {
 			return err
 		}
 	}
@@ -231,11 +239,11 @@ func (w *Workload) VerifyAllNodes(urls []string, timeout time.Duration) error {
 	for _, baseURL := range urls {
 		for _, isFollower := range []bool{false, true} {
 			for {
-				err := w.verifyEachKind(w.client, baseURL, isFollower, versions, versions)
+				err := w.verifyEachKind(w.client, baseURL, isFollower, versions, versions, deadline)
 				if err == nil {
 					break
 				}
-				if time.Now().After(deadline) || !isFollower && !errors.Is(err, apiclient.ErrUnavailable) {
+				if time.Now().After(deadline) || !isFollower {
 					return fmt.Errorf("after the last write: %w", err)
 				}
 				time.Sleep(200 * time.Millisecond)
