@@ -17,3 +17,6 @@ Only a later read of those times fails. So an export of history survives any ing
 A statement over the live data of many shards that outlasts their flushes does fail, with a message that says so. Charging its memtables to the writes' share would have let a query stall ingest.
 
 A lease of 15 s frees the snapshots of a dead coordinator. Each read names the ordinal of a shard's first one, because a delayed request could otherwise take a new snapshot in place of an expired one, unnoticed.
+
+**Shards that appear between reads.** Each read planned its own shards. While farms grew, 27 of 2,225 statements on three processes then had a turbine in one column and not in the other.
+Now the first read visits the shards of all the statement's selectors, and later reads keep to those: 0 of 2,528. A restart would have ended long exports, and holding every shard would have made a farm's panel depend on the whole cluster.

@@ -29,6 +29,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
@@ -85,6 +86,13 @@ func NewService(config Config) *Service {
 // OpenSession returns a context whose reads see one snapshot of each shard. They must not overlap in time. The caller must close the session.
 func (s *Service) OpenSession(ctx context.Context) (context.Context, *Session) {
 	return s.dispatcher.OpenSession(ctx)
+}
+
+// DeclareExtent states that the session of ctx reads only series that match selectors, of which an empty list means all.
+// With the returned context, its reads ignore the shards that those series gain after the first read. The first declaration stays.
+func DeclareExtent(ctx context.Context, selectors [][]*labels.Matcher) (context.Context, error) {
+	request, err := RestrictRequest(ctx, Request{Selectors: selectors})
+	return fanout.DeclareExtent(ctx, request.Selectors), err
 }
 
 // Readings visits every reading in the range.

@@ -41,6 +41,15 @@ func (s *selection) writeResult(sink resultSink) error {
 	if s.times.Min > s.times.Max {
 		return nil
 	}
+	if s.depth == 0 {
+		selectors, err := s.collectSelectors()
+		if err == nil {
+			err = s.declareExtent(selectors)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	output := &rowOutput{
 		selection: s, sink: sink, cells: make([]value, len(s.columns)),
 		header: seriesHeader{tagKeys: s.dimensions, columns: s.statement.ColumnNames(), hasTime: true},

@@ -39,6 +39,9 @@ func (x *execution) executeShow(statement influxql.Statement, writer *Writer) er
 	var sortFields influxql.SortFields
 	switch s := statement.(type) {
 	case *influxql.ShowDatabasesStatement:
+		if err := l.declareExtent(nil); err != nil {
+			return err
+		}
 		return l.showDatabases()
 	case *influxql.ShowRetentionPoliciesStatement:
 		database, run = s.Database, l.showRetentionPolicies
@@ -72,6 +75,9 @@ func (x *execution) executeShow(statement influxql.Statement, writer *Writer) er
 		return newUnsupportedError("ORDER BY in %s", nameStatement(statement))
 	}
 	if err := l.compileFilter(database, sources, condition); err != nil || len(l.selectors) == 0 {
+		return err
+	}
+	if err := l.declareExtent(l.selectors); err != nil {
 		return err
 	}
 	return run()

@@ -28,6 +28,9 @@ func (x *execution) expandWildcards(statement *influxql.SelectStatement) (err er
 		return nil
 	}
 	x.session.HoldSnapshots()
+	if err := x.declareExtent(nil); err != nil { // The names are listed without the statement's condition.
+		return err
+	}
 	fields, tags, err := x.listNames(statement)
 	if err != nil {
 		return err

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/query/pages"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
@@ -31,18 +33,25 @@ func (d *Dispatcher) VisitShards(ctx context.Context, p *plan.Plan, decoder *pag
 	defer cancel(nil)
 	expire := func() { cancel(plan.NewTimeoutError(p.Timeout)) }
 	defer runqueue.AfterFunc(p.Timeout, expire).Stop()
+	extent := findExtent(ctx, session)
+	visit := func(visited directory.ReadPlan) error {
+		err := d.coordinate(ctx, p, session, extent.restrictPlan(visited), decoder, finish)
+		if !errors.Is(err, errOutdatedPlan) {
+			extent.fixShards(visited.Shards, session)
+		}
+		return err
+	}
 	for range maxPlanCount {
-		visited, err := d.planRead(ctx, p)
+		visited, err := d.planRead(ctx, p, extent.chooseSelectors(p))
 		if err != nil {
 			return err
 		}
-		err = d.coordinate(ctx, p, session, visited, decoder, finish)
-		if !errors.Is(err, errOutdatedPlan) {
+		if err = visit(visited); !errors.Is(err, errOutdatedPlan) {
 			return err
 		}
 	}
 	for { // Only a greater shard count refutes this plan.
-		if err := d.coordinate(ctx, p, session, d.Config.Router.PlanAllShards(), decoder, finish); !errors.Is(err, errOutdatedPlan) {
+		if err := visit(d.Config.Router.PlanAllShards()); !errors.Is(err, errOutdatedPlan) {
 			return err
 		}
 	}
@@ -52,11 +61,11 @@ func (d *Dispatcher) VisitShards(ctx context.Context, p *plan.Plan, decoder *pag
 const maxLookupDuration = 10 * time.Second
 
 // planRead abandons a lookup that outlasts the timeout of p.
-func (d *Dispatcher) planRead(ctx context.Context, p *plan.Plan) (directory.ReadPlan, error) {
+func (d *Dispatcher) planRead(ctx context.Context, p *plan.Plan, selectors [][]*labels.Matcher) (directory.ReadPlan, error) {
 	if p.Feed != nil && p.Feed.ReadsAllShards {
 		return d.Config.Router.PlanAllShards(), nil
 	}
-	selectors, isLinearizable := p.Selectors, p.Consistency == plan.ConsistencyLeader
+	isLinearizable := p.Consistency == plan.ConsistencyLeader
 	lookUp := func() (visited directory.ReadPlan, err error) {
 		defer func() {
 			if recovered := recover(); recovered != nil {
