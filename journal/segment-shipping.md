@@ -20,3 +20,19 @@ cost of the transfer. Against that:
 - A follower's memory and WAL are then freed only by its leader's disk.
 
 `narrow`, where a flush is 30% of the CPU, would gain most; it was not measured.
+
+## Only the dense merge, checked by the receiver
+
+A receiver that compares the leader's result with its own segments would keep the copies independent. `BenchmarkDenseMergeDesigns` runs both designs on two stores, with 64 memtables of `fleet`.
+The transfer there is a copy without a socket, and nothing selects it in a cluster.
+
+| ns of CPU per reading on a follower; three runs on a busy machine | |
+|---|---|
+| Its own dense merge | 12.3, 15.3, 15.0 |
+| Reading, hashing, writing and installing the leader's file, 0.98 bytes per reading | 5.3, 5.9, 6.4 |
+| The check: the digest of `verify` before and after | 91, 90, 95 |
+| The floor of any check: decoding two copies, without a hash; twice the time of one | 12.3, 12.8, 13.7 |
+
+**Chosen: every replica merges.** Decoding is half of a merge, so a checked copy costs more than the merge even with a free hash. An unchecked one would save at most 7 to 9 ns on each follower, about 3% of the steady state.
+It would add 2 bytes per reading to the 8 between nodes, and a wrong bit on the leader would replace both good copies.
+Digests that are stored at the flush cannot be added up instead, because a merge drops overwritten and deleted readings.
