@@ -78,3 +78,42 @@ Goodput is the mean of the 25 s from the burst's start. Unchanged code had 1.8 t
 
 **The best lead:** with the kernel's default time slice from the start, instead of 0.3 ms, three runs had 3.5, 3.3 and 3.1 M/s. That would double the write latency beside queries ([queueing-delay.md](queueing-delay.md)),
 so it is not kept. Why the switch during a backlog gained nothing is not known. It may come too late, or may not have taken effect, which was not checked.
+
+## Second round
+
+The runs were on a machine with a load average of 80 to 200, whose core had a capacity of 2.2 to 5.3 M/s from one minute to the next. Compared runs ran at the same time on neighbouring cores, without a data check.
+**The target is still missed.**
+
+**Why a reading costs more in a backlog.** In a closed loop of 100 requests, which refuses nothing, half of the core does not follow the readings: frames, syncs, the runtime's monitor and scheduler, and first touches.
+So each further share of overhead takes twice that share of the goodput. A closed loop of 500 had only 90 refusals a second, and half the goodput. Profiles at 4.7 and 1.8 M/s differ by 31% of the core:
+22 for sources that a retry brings to another node, and 9 for attempts and their memory.
+
+| Change | Without; with, M/s | Runs |
+|---|---|---|
+| [The lookup precedes the parser](source-lookup.md#before-the-parser) | 1.07; 1.38 | One pair, 22 s from the burst's start |
+| A queued body stays in its socket | Not timed alone. Write memory in the queue's first seconds fell from 350 to 450 MB to 45 to 80 MB | |
+| While clients retry, an uncached request waits behind the cached ones, one at a time | 2.64; 2.85, and 2.07; 2.47 | Two pairs |
+| All three, at 1.7 M/s with a burst to 7.3 | 1.19; 1.84 | One pair, 40 s from the burst's start |
+| All three and shared prefetches, at 2.8 M/s with a burst to 12 | 1.39; 1.89 | The same |
+
+The deferral was then relaxed from one request at a time to the window of backfill. One at a time learns about 40 gateways a second even on an idle node, whose refusals would then keep the deferral on.
+In the first 20 s of a burst to 8.6 M/s, one run each: 1.77 before this round, 2.31 with one at a time, and 2.15 with the window. The generators starved afterwards.
+
+No leader changed during a burst with these changes. Verdicts on slow leaders still came in the cold start before it, up to three per run.
+
+A slot of the write window is provisional until its body has been read, and expires after 10 ms. With the ordinary lease of 500 ms, six slow uploads would keep a one-core node idle.
+
+| Attempt | Result |
+|---|---|
+| Retries go first, so that they spread to fewer nodes | No gain in two runs. They then filled the queue, timed out there, and spread as before |
+| No refusal is answered early while clients retry, and writes queue for 1 to 1.5 s | 1.86 against 1.84, and 2.40 against 2.40 |
+| `GOMAXPROCS=1` | 1.94 against 1.62, and 2.94 against 2.68. Not kept, for [its latency](queueing-delay.md) |
+| The kernel's default time slice; `--batch-delay 100ms` | 5.2; 4.9 against 4.7 in the closed loop. So the slice explains a tenth, not the collapse |
+| A ballast of 64 MiB per core, for fewer first touches | 17.6 GB resident on 96 nodes, against 18.6 |
+
+**Wrong guess:** that deferring the retries would leave the core to first attempts. A correction waits for the batch that it corrects, so one refused batch blocks its gateway, and the queue of cached requests runs empty.
+
+**Left.** Learning still takes 6 to 13% of the core, attempts 5 to 10%, and the monitor thread 6 to 9%. Each system call that outlasts 10 ms makes that thread poll 50 times, and on a shared core many do.
+
+**96 nodes on three cores, from an empty cluster into 4.1 M/s,** acknowledged 2% before these changes and under 1% after them with 1,000 dashboards, and 22% without dashboards (one run each, the last with the smaller ballast).
+The nodes took 28 to 48 s to start. First touches were up to 27% of a core, the monitor threads 11 to 15%, and a call of the directory took half a second. That run needs a quiet machine before it says anything about dashboards.

@@ -56,3 +56,26 @@ and the last merge grew the data from 0.46 to 0.73 bytes per reading, against 0.
 
 The ratio of written to kept bytes cannot reach 4 this way, because sharing shrinks what is kept more than what is written. A flushed source has 9 rows and about 30 bytes, most of them directory entry, header and the `Quality` string.
 Only memtables several times as large would change that, at the cost of memory and restart time.
+
+## Latest panels of small sources
+
+A profile of `narrow` with dashboards was flat: queries 24%, flushes 13%, the replicas' inputs 12%, HTTP 9%, frames 7%, parsing 6%, the scheduler 6%, apply 6%, the WAL 5% and gunzip 4%.
+By estimate, one block and one row per device would save 28% in all, which gives 1.8 times 0.5.0 and still misses the target of 2.2. It needs new formats for rows, segments and rollups, and was not built.
+
+The largest local cost was that of a source in a farm panel. `BenchmarkFarmPanel/narrow`, in CPU-bound runs on a busy machine:
+
+| Change | ns per series, without; with |
+|---|---|
+| A source with up to three fields is read from its newest row, and its name order is found by name IDs | 778; 612, one pair |
+| And consecutive sources share a timestamp's text, and two values are printed without the vector kernel | 600, 623, 617; 372, 399, 389 for both rows |
+
+A flush also no longer replays all rows of a cached source whose newest row is late, which was not timed. Queries fell to 19% of the profile.
+At half of the target's size (3,750 turbines, 100 dashboards, 25 s), side by side on two cores each, the efficiency was 1.40, 1.47 and 1.40 times that of 0.5.0, against 1.32 in one run before. **The target is missed.**
+
+| Other writes, one run each on two cores of that machine, without queries | M readings per CPU second | Target |
+|---|---|---|
+| `fleet` in batches of 1,100 readings with IDs, at 2 M/s | 3.2; 0.5.0 had 2.6 | 4 |
+| `tidy` through the Go client, at 6 M/s | 8.8 | 8 |
+| `tidy` through remote write, at 1 M/s | 1.9 | |
+
+Apart from first touches, the field scanner (8%) and Snappy (7%), no function has over 5% in those profiles. The parser of `fleet` is at its floor.

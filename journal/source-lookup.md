@@ -68,3 +68,21 @@ The first run of the last two rows was one in which every variant was slow.
 The cluster no longer collapses, but it is not back to a normal p99 within 34 s. The core is full throughout: a third of the readings still reach a node for the first time,
 since nine nodes each learn 30,000 sources. The generator gives a batch up 15 s after its due time, and about a fifth of the acknowledged batches had been given up by then.
 Draining that backlog in time needs about 5 M/s, against a capacity near 4, so the write path must get cheaper as well.
+
+## Before the parser
+
+The second option of the first table is now built too, for line protocol whose lines are mostly uncached. Its two objections had these answers:
+
+- **The order of the fields.** A source takes the shared dictionary of its set of names, or else the catalog's order, which is that of its first lines. Later lines were parsed as fast as before.
+- **Invalid lines.** The node asks the directory only for routes that a write would not change. A new turbine therefore costs one more call of the directory, and one lookup less.
+
+| `BenchmarkSecondNode`, ns per reading, one pair | Uncached, before; after | Cached, before; after |
+|---|---|---|
+| `fleet` | 173; 92 | 32; 27 |
+| `tidy` | 99; 52 | 19; 18 |
+| `narrow`, whose cost is its keys | 1,070; 1,049 | 153; 145 |
+
+`TestStarvedNodesDrainABurstWithoutLoggingNames` then showed two more faults.
+
+- A gateway retries many batches at once, and each looked the same sources up: 21,000 and 44,000 lookups for 6,000 sources. Requests with the same first source now share one prefetch: 6,000 to 22,000, with half as many batches again.
+- A request that had waited for the directory or a core, and not for the write window, omitted its lookup: up to 6,800 of 135,000 lines had names. Any delay of 100 ms now extends the lookup's deadline: up to 450.

@@ -9,12 +9,8 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/admission"
 )
 
-const (
-	// headBytes is the start of a body in which deferUncachedRequest looks for the source of the first line.
-	headBytes = 1 << 10
-	// One deferred request at a time proceeds for each coresPerDeferredRequest cores.
-	coresPerDeferredRequest = 2
-)
+// headBytes is the start of a body in which deferUncachedRequest looks for the source of the first line.
+const headBytes = 1 << 10
 
 // waitBeforeUpload joins the queue of the write window, if there is one, while the body stays in its socket. So a queued request
 // holds no memory (journal/retry-avalanche.md). It returns the body, and the time in the queue. The caller confirms windowSlot.
@@ -26,19 +22,17 @@ func (r *requestState) waitBeforeUpload(protocol Protocol, request *Request) (bo
 			return nil, 0, err
 		}
 	}
-	_, waiterCount := f.window.CountSlots(admission.LiveWrite)
-	switch {
-	case r.isDeferred:
+	if r.isDeferred {
 		r.ticket.Priority = admission.Backfill
-		r.windowSlot.SizeBytes = f.writeWindow.backfillBytes.Load() * coresPerDeferredRequest / int64(f.queue.CoreCount())
-	case waiterCount == 0:
+	} else if _, waiterCount := f.window.CountSlots(admission.LiveWrite); waiterCount == 0 {
 		return body, 0, nil
-	case request.ContentLength < 0:
-		r.windowSlot.SizeBytes = f.estimateWindowBytes(f.meanBodyBytes.Load())
-	default:
-		r.windowSlot.SizeBytes = f.estimateWindowBytes(request.ContentLength)
 	}
-	r.windowSlot.IsProvisional = !r.isDeferred
+	bodyBytes := request.ContentLength
+	if bodyBytes < 0 {
+		bodyBytes = f.meanBodyBytes.Load()
+	}
+	r.windowSlot.SizeBytes = f.estimateWindowBytes(bodyBytes)
+	r.windowSlot.IsProvisional = true
 	start := time.Now()
 	err = r.acquire(f.window, &r.windowSlot, start.Add(max(maxQueueDelay-request.AccessDelay, minQueueTime)))
 	return body, time.Since(start), err

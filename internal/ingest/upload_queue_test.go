@@ -1,8 +1,8 @@
 package ingest
 
 import (
+	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
@@ -77,32 +78,46 @@ func TestSlowUploadsDoNotKeepTheWindowIdle(t *testing.T) {
 	})
 }
 
-func TestCachedWritesPrecedeUncachedOnesWhileClientsRetry(t *testing.T) {
+// blockableEngine counts pendingBytes as in flight, and answers after latency.
+type blockableEngine struct {
+	ingesttest.Engine
+	pendingBytes atomic.Int64
+	latency      time.Duration
+}
+
+func (e *blockableEngine) PendingWriteBytes() int64 { return e.pendingBytes.Load() }
+
+func (e *blockableEngine) Write(parts []replica.Part, deadline time.Time, isBackfill bool) {
+	time.Sleep(e.latency)
+	e.Engine.Write(parts, deadline, isBackfill)
+}
+
+func TestUncachedWritesYieldOnlyToABusyWindowWhileClientsRetry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		engine := &ingesttest.Engine{}
-		config := Config{ShardCount: 1, ShardKey: "turbine", Engine: engine, Queue: admission.NewQueue(1), Memory: newTestBudget(64 << 20)}
-		requireWritten(t, NewWriter(config), newRequest(formatTurbineLines(10, 1, 1)))
-		writer := NewWriter(config)
+		engine := &blockableEngine{latency: 25 * time.Millisecond}
+		writer := NewWriter(Config{ShardCount: 1, ShardKey: "turbine", Engine: engine, Queue: admission.NewQueue(1), Memory: newTestBudget(64 << 20)})
 		requireWritten(t, writer, newRequest("m,turbine=a v=1"))
 		writer.flow.waitingRefusalCount.Add(1)
+		// measureWrites returns the time that count concurrent writes take.
+		measureWrites := func(count int, formatLine func(index int) string) time.Duration {
+			var requests sync.WaitGroup
+			start := time.Now()
+			for index := range count {
+				requests.Go(func() { requireNoError(t, writer.WriteLines(newRequest(formatLine(index)))) })
+			}
+			requests.Wait()
+			return time.Since(start)
+		}
+		if elapsed := measureWrites(20, func(index int) string { return fmt.Sprint("m,turbine=idle", index, " v=1") }); elapsed != 2*engine.latency {
+			t.Errorf("20 uncached writes to an idle node took %v, expected one lookup and one commit", elapsed)
+		}
 
-		var requests sync.WaitGroup
-		var uncachedCount atomic.Int64
-		for line := range strings.Lines(formatTurbineLines(10, 2, time.Now().UnixNano())) {
-			request := newRequest(line + "#" + strings.Repeat(" ", headBytes))
-			request.Body = io.MultiReader(io.LimitReader(request.Body, headBytes), &delayedReader{request.Body, 100 * time.Millisecond})
-			requests.Go(func() {
-				requireNoError(t, writer.WriteLines(request))
-				uncachedCount.Add(1)
-			})
+		engine.pendingBytes.Store(writer.flow.writeWindow.sizeBytes.Load() * 3 / 4)
+		cached := measureWrites(20, func(int) string { return "m,turbine=a v=2" })
+		uncached := measureWrites(20, func(index int) string { return fmt.Sprint("m,turbine=busy", index, " v=1") })
+		if cached != engine.latency || uncached < 20*engine.latency {
+			t.Errorf("beside a busy window, 20 cached writes took %v and 20 uncached ones %v; expected one commit, and one lookup at a time", cached, uncached)
 		}
-		time.Sleep(250 * time.Millisecond)
-		start := time.Now()
-		requireWritten(t, writer, newRequest("m,turbine=a v=2"))
-		if elapsed, count := time.Since(start), uncachedCount.Load(); elapsed > 0 || count != 2 {
-			t.Errorf("a cached write took %v, after %d uncached ones of 100 ms each; expected no wait, and 2", elapsed, count)
-		}
-		requests.Wait()
 		requireNoMemoryHeld(t, writer)
 	})
 }
