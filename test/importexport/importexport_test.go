@@ -4,6 +4,7 @@
 package importexport
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -333,6 +334,20 @@ func TestRejectedRowsFailThePipeline(t *testing.T) {
 		t.Errorf("the rejected rows are %q, %v; expected line 2", listed, err)
 	}
 	f.requireCount("v", 2)
+}
+
+// The first row of each series travels in a batch of its own.
+func TestRefusedRowsOfALongFileKeepTheirLines(t *testing.T) {
+	f := startFixture(t, "--series-limit", "2")
+	var lines strings.Builder
+	for line := 1; line <= 300; line++ {
+		field := map[int]string{40: "wind", 70: "pitch", 250: "pitch"}[line]
+		fmt.Fprintf(&lines, "m,turbine=t1 %s=1.5 %d\n", cmp.Or(field, "power"), line)
+	}
+	f.writeFile("a.lp", lines.String())
+	for _, expected := range []string{"2 rows were rejected; the first is a.lp:70: ", "a.lp:250: "} {
+		f.requireFailure(expected, "import", "a.lp")
+	}
 }
 
 func TestRowsThatTheClusterRefusesAreReported(t *testing.T) {

@@ -115,6 +115,7 @@ func listScopedReads(t *testing.T) map[string]string {
 	}}})}
 	for _, path := range []string{
 		"readings?format=csv&" + matchAll, "latest?" + power, "gaps?max_gap=1s&" + power, "aggregate?functions=sum&group_by=&step=1m&" + power,
+		"readings?format=csv&layout=wide&" + matchAll, "readings?format=arrow&layout=wide&" + matchAll,
 		"aggregate?functions=p50&group_by=&" + power, "aggregate?functions=sum&bin_by=hidden_rate&bin_width=1&" + power,
 		"aggregate?functions=sum&order_by=-sum&limit=1&" + power, "readings?" + encodeParameters("where", "hidden_rate > 0") + "&" + power,
 		"readings?" + encodeParameters("where", "hidden_price > 0") + "&" + power, "states?end_field=hidden_end&match[]=status" + times,

@@ -250,12 +250,12 @@ func (c *converter) parseTime(cells []row.Value) (parsed instant, err error) {
 
 // formatValue returns the text of a cell of any type.
 func formatValue(cell *row.Value) []byte {
-	switch {
-	case cell.Kind == row.KindString:
+	switch cell.Kind {
+	case row.KindString:
 		return cell.Text
-	case cell.Kind == format.KindMissing:
+	case format.KindMissing:
 		return nil
-	case cell.Kind == row.KindBool:
+	case row.KindBool:
 		return []byte(cell.String())
 	}
 	return appendNumberText(nil, cell.Kind, cell.Bits)
