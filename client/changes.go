@@ -35,6 +35,8 @@ type Subscription struct {
 	Follow bool
 	// Step, unless 0, replaces readings and deletions with the buckets of that length that they change.
 	Step time.Duration
+	// MaxGap is that of the Query which reads those buckets. It adds the neighboring buckets that a reading covers.
+	MaxGap time.Duration
 }
 
 // ChangeType is the kind of a Change. Later releases may add types.
@@ -137,6 +139,9 @@ type changeReader struct {
 func (r *changeReader) readAnswer(ctx context.Context, nodes *cluster, target *node) error {
 	form := url.Values{"match[]": r.Selectors, "cursor": {r.Cursor}, "follow": {strconv.FormatBool(r.Follow)}, "format": {"compact"}}
 	Bucketing{Step: r.Step}.addTo(form)
+	if r.MaxGap != 0 {
+		form.Set("max_gap", formatDuration(r.MaxGap))
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(maxFeedSilence, func() { cancel(errFeedSilent) })

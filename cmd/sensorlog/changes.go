@@ -26,13 +26,14 @@ type changesCommand struct {
 	Step       string   `help:"Print the changed buckets of this length instead: a duration such as 1d, or day, week, month or year."`
 	Offset     string   `help:"Shift of the buckets from the Unix epoch."`
 	TimeZone   string   `help:"IANA time zone of calendar steps (default: UTC)."`
+	MaxGap     string   `help:"With --step, the --max-gap of the queries that read the buckets. Adds the neighboring buckets that a reading covers."`
 	Precision  string   `enum:"ns,us,ms,s" default:"ns" help:"Unit of the timestamps: one of ${enum}."`
 }
 
 func (*changesCommand) Help() string {
 	return formatExamples(
 		`sensorlog changes '{farm="f003"}' --cursor now --follow`,
-		`sensorlog changes power --cursor snapshot --cursor-file report.cursor --step 1d`,
+		`sensorlog changes power --cursor snapshot --cursor-file report.cursor --step 1d --max-gap 10m`,
 	)
 }
 
@@ -111,7 +112,7 @@ func (c *changesCommand) saveCursor() error {
 func (c *changesCommand) printAnswer(ctx context.Context) (err error) {
 	form := url.Values{
 		"match[]": c.Selectors, "cursor": {c.Cursor}, "follow": {strconv.FormatBool(c.Follow)},
-		"step": {c.Step}, "offset": {c.Offset}, "time_zone": {c.TimeZone}, "precision": {c.Precision},
+		"step": {c.Step}, "offset": {c.Offset}, "time_zone": {c.TimeZone}, "max_gap": {c.MaxGap}, "precision": {c.Precision},
 	}
 	body, err := c.sendWatchedRequest(ctx, http.MethodPost, "/api/v1/changes", form, 0, newRequestWatch(maxChangesSilence))
 	if err != nil {

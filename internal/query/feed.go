@@ -48,6 +48,8 @@ type Subscription struct {
 	Follows bool
 	// Bucketing, unless zero, replaces readings and deletions with the buckets that they change.
 	Bucketing aggregate.Bucketing
+	// MaxGap, in nanoseconds, adds the buckets whose time-weighted aggregates with that max_gap can change.
+	MaxGap int64
 }
 
 // A FeedSink receives a page of package changepage, which is valid only during the call. Calls never overlap.
@@ -87,11 +89,8 @@ func (s *Service) Changes(ctx context.Context, subscription Subscription, sink F
 			ErrInvalid, topology.Format6, format.Version())
 	}
 	f := &feed{service: s, Subscription: subscription, sink: sink, ends: map[topology.ShardID]topology.LogIndex{}}
-	if subscription.Bucketing != (aggregate.Bucketing{}) {
-		f.buckets = &bucketReporter{sendPage: f.sendEvents, lastStarts: map[string]int64{}}
-		if f.buckets.locateBucket, err = subscription.Bucketing.NewLocator(); err != nil {
-			return err
-		}
+	if f.buckets, err = newBucketReporter(&subscription, f.sendEvents); err != nil {
+		return err
 	}
 	if f.cursor, err = parseFeedCursor(subscription.Cursor, subscription.ClusterID); err != nil {
 		return err

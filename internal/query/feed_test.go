@@ -270,6 +270,29 @@ func TestFeedListsChangedBuckets(t *testing.T) {
 	}
 }
 
+func TestFeedListsTheBucketsWithinMaxGap(t *testing.T) {
+	const minute = int64(time.Minute)
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	subscriber := newFeedCopy(t, query.CursorNow, "power")
+	subscriber.Bucketing, subscriber.MaxGap = aggregate.Bucketing{Step: feedDay}, 10*minute
+	subscriber.requireEvents(t, cluster.Services[0])
+	writeFeedValue(cluster, "t1", "power", 1000*feedDay-11*minute, 1)
+	subscriber.requireEvents(t, cluster.Services[0], "t1/power day 999")
+	writeFeedValue(cluster, "t1", "power", 1000*feedDay-20*minute, 1)
+	writeFeedValue(cluster, "t1", "power", 1000*feedDay-5*minute, 1)
+	writeFeedValue(cluster, "t1", "power", 990*feedDay+5*minute, 1)
+	subscriber.requireEvents(t, cluster.Services[0], "t1/power day 999", "t1/power day 1000", "t1/power day 989", "t1/power day 990")
+	cluster.Delete("power", row.TimeRange{Min: 999 * feedDay, Max: 1000*feedDay - 1})
+	subscriber.requireEvents(t, cluster.Services[0], "t1/power day 998", "t1/power day 999", "t1/power day 1000")
+
+	for _, step := range []int64{0, int64(time.Second)} {
+		subscriber.Bucketing.Step = step
+		if err := subscriber.readFeed(t.Context(), cluster.Services[0], math.MaxInt); !errors.Is(err, query.ErrInvalid) {
+			t.Errorf("step of %d ns: error = %v, expected %v", step, err, query.ErrInvalid)
+		}
+	}
+}
+
 func TestFeedRefusesCursorsThatItCannotContinue(t *testing.T) {
 	t.Parallel()
 	options := querytest.Options{NodeCount: 1, ShardCount: 2}

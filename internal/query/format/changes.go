@@ -107,8 +107,12 @@ func (p *ChangePrinter) appendTimestamps(dst []byte, timestamps []int64) []byte 
 	return append(dst, ']')
 }
 
+// appendBound prints an unbounded side as the least or the greatest int64 in every precision.
 func (p *ChangePrinter) appendBound(dst []byte, timestamp int64) []byte {
-	return strconv.AppendInt(dst, p.table.scaleBound(timestamp), 10)
+	if timestamp != math.MinInt64 && timestamp != math.MaxInt64 {
+		timestamp = p.table.scaleBound(timestamp)
+	}
+	return strconv.AppendInt(dst, timestamp, 10)
 }
 
 // scaleBound is scaleTimestamp for an edge of a range. It rounds up, so that a multiple of the precision stays on its side.

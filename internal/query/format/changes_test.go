@@ -51,6 +51,18 @@ func TestChangesAsJSON(t *testing.T) {
 	}
 }
 
+func TestUnboundedDeletionIsNotScaled(t *testing.T) {
+	var page changepage.Encoder
+	page.SetSource(nil)
+	page.AppendDeletion("a", row.AllTime, row.AllTime)
+	var output bytes.Buffer
+	err := NewChangePrinter(1e9, collectBytes(&output)).WritePage(page.TakePage())
+	const expected = `{"type":"deletion","labels":{"__name__":"a"},"start":-9223372036854775808,"end":9223372036854775807}` + "\n"
+	if err != nil || output.String() != expected {
+		t.Fatalf("the output is %s with error %v, expected %s", &output, err, expected)
+	}
+}
+
 // TestChangesAsArrow repeats the sample until a page needs several batches, each with other dictionaries.
 func TestChangesAsArrow(t *testing.T) {
 	const repeatCount = 1000
