@@ -16,6 +16,8 @@ type Ticket struct {
 	slot    admission.Slot
 	account resources.Account
 	buffers resources.BufferCharge
+	// subscriberBytes is the part of buffers that counts in Budget.SubscriberBytes.
+	subscriberBytes int64
 }
 
 // ErrQueueFull is the ErrOverloaded of a node that does not start a query.
@@ -75,6 +77,15 @@ func (t *Ticket) ChargeBuffers(sizeBytes int) error {
 	return t.buffers.Resize(int(t.buffers.SizeBytes) + sizeBytes)
 }
 
+// ChargeSubscription is ChargeBuffers for a subscription to the change feed, and must be its last charge.
+func (t *Ticket) ChargeSubscription(sizeBytes int) error {
+	t.subscriberBytes = t.buffers.SizeBytes + int64(sizeBytes)
+	if err := t.service.budget.AddSubscriberBytes(t.subscriberBytes); err != nil {
+		return err
+	}
+	return t.ChargeBuffers(sizeBytes)
+}
+
 // AdmitRange makes a query of a long range wait for memory, without keeping short ones out meanwhile.
 func (t *Ticket) AdmitRange(ctx context.Context, request Request) error {
 	if !request.HasLongRange() {
@@ -85,6 +96,10 @@ func (t *Ticket) AdmitRange(ctx context.Context, request Request) error {
 
 // Release must follow the answer.
 func (t *Ticket) Release() {
+	if t.subscriberBytes > 0 {
+		_ = t.service.budget.AddSubscriberBytes(-t.subscriberBytes) // Shrinking never fails.
+		t.subscriberBytes = 0
+	}
 	t.buffers.Release()
 	t.slot.Release()
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/api/changepage"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -173,6 +174,11 @@ func (f *feed) repeatRound(ctx context.Context, isProbe bool) (roundResult, erro
 func (f *feed) isNew() bool { return f.Cursor == CursorNow || f.Cursor == CursorSnapshot }
 
 func (f *feed) runRound(ctx context.Context, round *plan.FeedRound) (roundResult, error) {
+	var slot admission.Slot
+	if err := admit(ctx, f.service.budget.FeedRounds, &admission.Ticket{Priority: admission.Scan}, &slot); err != nil {
+		return roundResult{}, err
+	}
+	defer slot.Release()
 	result := roundResult{hasReachedEnds: true, floors: segment.Floors{Readings: math.MaxInt64, Rollups: math.MaxInt64}, directoryEpoch: f.seenDirectoryEpoch}
 	p := &plan.Plan{Request: Request{Selectors: f.Selectors, Range: row.AllTime}, Operation: plan.OperationChanges, Feed: round, AvoidsRelays: true}
 	err := f.service.run(ctx, p, &pages.Decoder{VisitPage: func(page []byte) error { return f.handlePage(page, round, &result) }}, nil)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -180,4 +181,43 @@ func TestCursorContinuesIntoAddedShards(t *testing.T) {
 	writeFarm("new", 4)
 	requireSeriesOnShards(t, cluster, 2, 4)
 	requireNoError(t, errors.Join(following.Verify(t.Context()), absent.Verify(t.Context())))
+}
+
+func TestIdleSubscribersLeaveMemoryForLongQueries(t *testing.T) {
+	runInParallel(t)
+	const maxSubscriberCount = 60 // Their buffers would exceed the node's whole memory for queries.
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory-limit", "256MiB"}})
+	node := cluster.Nodes[0]
+	writeUntilAcknowledged(cluster, node, "first", "fleet,turbine=t1 power=1 1\n")
+	var bodies []io.Closer
+	subscribe := func() error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/api/v1/changes?match[]=power&cursor=now&follow=true", nil)
+		requireNoError(t, err)
+		response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The end of t.Context closes it.
+		requireNoError(t, err)
+		if response.StatusCode == http.StatusOK {
+			bodies = append(bodies, response.Body)
+			return nil
+		}
+		message, _ := io.ReadAll(response.Body) // A truncated one fails the test.
+		return fmt.Errorf("status %d: %s", response.StatusCode, message)
+	}
+	cluster.WaitUntil("the node refuses a subscriber for lack of memory", func() (err error) {
+		for err == nil && len(bodies) < maxSubscriberCount {
+			err = subscribe()
+		}
+		if err == nil || strings.HasPrefix(err.Error(), "status 503") && strings.Contains(err.Error(), "subscribers") {
+			return nil
+		}
+		return err
+	})
+	cluster.WaitUntil("a query of all times succeeds beside the subscribers", func() error {
+		_, err := client.ReadReadings(node.URL, apiclient.Query{Selector: "power"})
+		return err
+	})
+	if len(bodies) < 10 {
+		t.Fatalf("the node has accepted %d subscribers, expected at least 10", len(bodies))
+	}
+	requireNoError(t, bodies[0].Close())
+	cluster.WaitUntil("a new subscriber replaces one that has left", subscribe)
 }

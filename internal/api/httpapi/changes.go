@@ -125,7 +125,7 @@ func (h *changesHandler) parseSubscription(answer *changesAnswer, ticket *query.
 	if parameters.err != nil {
 		return subscription, parameters.err
 	}
-	return subscription, ticket.ChargeBuffers(bufferBytes)
+	return subscription, ticket.ChargeSubscription(bufferBytes)
 }
 
 // changesAnswer is the body of a subscription.

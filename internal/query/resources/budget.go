@@ -17,7 +17,9 @@ type Budget struct {
 	Node        *memory.Budget
 	LimitBytes  int64
 	BufferBytes atomic.Int64
-	QueryCount  atomic.Int64 // Those that the node coordinates or executes for its peers.
+	// SubscriberBytes is the part of BufferBytes that subscriptions to the change feed hold between their rounds.
+	SubscriberBytes atomic.Int64
+	QueryCount      atomic.Int64 // Those that the node coordinates or executes for its peers.
 	// LongWorkerBytes is the moving average of the buffers of a worker that reads a long range.
 	LongWorkerBytes atomic.Int64
 }

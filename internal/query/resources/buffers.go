@@ -70,6 +70,17 @@ func (c *BufferCharge) Grow(growthBytes int) error {
 
 func (c *BufferCharge) Release() { _ = c.Resize(0) } // Shrinking never fails.
 
+// AddSubscriberBytes records growth or shrinkage of SubscriberBytes, also if it returns an error. Subscriptions never
+// end by themselves, so they get only half of the memory that would stop long queries from starting.
+func (b *Budget) AddSubscriberBytes(growthBytes int64) error {
+	limitBytes := max(b.LimitBytes, minBufferLimitBytes) / 4
+	if b.SubscriberBytes.Add(growthBytes) > limitBytes && growthBytes > 0 {
+		return fmt.Errorf("%w: the subscribers of this node fill their memory limit of %s; use another node, or raise --memory-limit",
+			plan.ErrOverloaded, humanize.IBytes(uint64(limitBytes)))
+	}
+	return nil
+}
+
 // hasSpareMemory reports whether more long queries may start. One may always run.
 func (b *Budget) hasSpareMemory() bool {
 	usedBytes := b.Node.UsedBytes(memory.Queries)

@@ -15,6 +15,8 @@ const (
 	// With more slices of its priority waiting for each core, no query starts.
 	maxDashboardWaitersPerCore = 4
 	maxScanWaitersPerCore      = 32
+	// maxFeedRoundsPerCore keeps the waiting slices of subscribers below maxScanWaitersPerCore.
+	maxFeedRoundsPerCore = 4
 )
 
 // ErrQueryRefused is the error of Limits.Queries.
@@ -30,6 +32,8 @@ type Limits struct {
 	LongQueries *admission.Resource
 	// Evaluations is for work that cannot be sliced. It runs beside the slices, so it blocks none of them.
 	Evaluations *admission.Resource
+	// FeedRounds has a slot for each round of the change feed that the node coordinates.
+	FeedRounds *admission.Resource
 }
 
 func (b *Budget) createLimits() {
@@ -60,4 +64,7 @@ func (b *Budget) createLimits() {
 		},
 	})
 	b.Evaluations = q.NewResource(admission.Options{Name: "evaluation", Limit: max(1, coreCount/4), MaxDelay: 30 * time.Second, OverloadDelay: 5 * time.Second})
+	b.FeedRounds = q.NewResource(admission.Options{
+		Name: "feed_round", Limit: maxFeedRoundsPerCore * coreCount, Lease: queryLease, MaxDelay: 5 * time.Second, OverloadDelay: 5 * time.Second,
+	})
 }
