@@ -60,6 +60,8 @@ type Header struct {
 	PurgedIndex topology.LogIndex
 	// Directions is the declaration of directions in force at Last, or empty.
 	Directions string
+	// Keep holds the encoded rules of the kept series in force at Last, or is empty.
+	Keep string
 	// Listings are those among the entries of the log range, in log order.
 	Listings []*Listing
 
@@ -98,7 +100,9 @@ type Info struct {
 }
 
 // HasTieringState reports whether the info has a field that needs format version 5.
-func (info *Info) HasTieringState() bool { return len(info.Listings) > 0 || info.IsStub() }
+func (info *Info) HasTieringState() bool {
+	return len(info.Listings) > 0 || info.IsStub() || info.Keep != ""
+}
 
 func (info *Info) listExtents() [4]*Extent {
 	return [...]*Extent{&info.Definitions, &info.Tombstones, &info.sourceTable, &info.batchTable}
@@ -122,7 +126,8 @@ func (info *Info) Append(dst []byte) []byte {
 	for _, times := range info.BatchTimes {
 		dst, base = appendTicks(dst, times, base), toTick(times.Max)
 	}
-	dst = binary.AppendUvarint(dst, toFlag(info.HasBatchIDs)|toFlag(info.HasRollupState())<<1|toFlag(len(info.Listings) > 0)<<2|toFlag(info.IsStub())<<3)
+	dst = binary.AppendUvarint(dst, toFlag(info.HasBatchIDs)|toFlag(info.HasRollupState())<<1|toFlag(len(info.Listings) > 0)<<2|toFlag(info.IsStub())<<3|
+		toFlag(info.Keep != "")<<4)
 	if info.HasRollupState() {
 		dst = AppendBytes(binary.AppendVarint(dst, info.FinalFloor()), []byte(info.Directions))
 	}
@@ -131,6 +136,9 @@ func (info *Info) Append(dst []byte) []byte {
 	}
 	if info.IsStub() {
 		dst = info.Listing.Append(dst)
+	}
+	if info.Keep != "" {
+		dst = AppendBytes(dst, []byte(info.Keep))
 	}
 	for _, extent := range info.listExtents() {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(extent.Offset)), uint64(extent.Length))
@@ -162,7 +170,7 @@ func (p *Parser) Info() Info {
 		times := p.ticks(base)
 		info.BatchTimes, base = append(info.BatchTimes, times), toTick(times.Max)
 	}
-	flags := p.Bounded(15)
+	flags := p.Bounded(31)
 	info.HasBatchIDs = flags&1 != 0
 	if flags&2 != 0 {
 		info.RaiseFinalFloor(p.Varint())
@@ -173,6 +181,9 @@ func (p *Parser) Info() Info {
 	}
 	if flags&8 != 0 {
 		info.Listing = p.Listing()
+	}
+	if flags&16 != 0 {
+		info.Keep = string(p.Bytes())
 	}
 	for _, extent := range info.listExtents() {
 		*extent = Extent{Offset: p.Bounded(maxFileBytes), Length: p.Bounded(maxFileBytes)}

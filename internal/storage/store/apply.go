@@ -33,7 +33,9 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	}
 	s.mutex.Lock()
 	s.active.RecordIndex(index)
-	undefinedCount := s.active.AddRows(rows, s.catalog.Load(), s.floors.Readings)
+	undefinedCount := s.active.AddRows(rows, s.catalog.Load(), s.floors.Readings, func(encoded row.Row) bool {
+		return isRowKept(s.keep, s.floors, s.catalog.Load(), encoded)
+	})
 	if len(s.expiredSeries) > 0 {
 		s.removeWrittenFromExpired(rows)
 	}

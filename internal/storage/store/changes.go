@@ -146,7 +146,7 @@ type EntryReader struct {
 	after      topology.LogIndex
 	entries    memtable.Entries
 	tombstones []memtable.Tombstone
-	floor      int64
+	snapshot   *Snapshot
 }
 
 // OpenEntries returns a reader of the entries from after+1 to at most through, which the snapshot must reflect. It returns nil
@@ -157,7 +157,7 @@ func (s *Snapshot) OpenEntries(after, through topology.LogIndex, retained []Memt
 		return nil, nil
 	}
 	tombstones, err := s.listTombstones(after)
-	return &EntryReader{Last: min(entries.LastIndex, through), after: after, entries: entries, tombstones: tombstones, floor: s.floors.Readings}, err
+	return &EntryReader{Last: min(entries.LastIndex, through), after: after, entries: entries, tombstones: tombstones, snapshot: s}, err
 }
 
 func (s *Snapshot) findEntries(index topology.LogIndex, retained []MemtableReference) (_ memtable.Entries, isFound bool) {
@@ -182,11 +182,12 @@ func (s *Snapshot) findEntries(index topology.LogIndex, retained []MemtableRefer
 	return memtable.Entries{}, false
 }
 
-// IterateRows yields the rows that retention has not removed, each with its log index. Deletions may hide their values.
+// IterateRows yields the rows that retention has not removed, each with its log index. Deletions, and the floors of their series, may hide their values.
 func (r *EntryReader) IterateRows() iter.Seq2[topology.LogIndex, row.Row] {
 	return func(yield func(topology.LogIndex, row.Row) bool) {
+		floor := r.snapshot.findLeastReadingsFloor()
 		for index, encoded := range r.entries.IterateRows(r.after) {
-			if index > r.Last || encoded.Timestamp() >= r.floor && !yield(index, encoded) {
+			if index > r.Last || encoded.Timestamp() >= floor && !yield(index, encoded) {
 				return
 			}
 		}
@@ -195,14 +196,14 @@ func (r *EntryReader) IterateRows() iter.Seq2[topology.LogIndex, row.Row] {
 
 // MayHideValues reports whether HidesValue is true for any field of the row at index.
 func (r *EntryReader) MayHideValues(index topology.LogIndex, encoded row.Row) bool {
-	return slices.ContainsFunc(r.tombstones, func(tombstone memtable.Tombstone) bool {
+	return encoded.Timestamp() < r.snapshot.floors.Readings || slices.ContainsFunc(r.tombstones, func(tombstone memtable.Tombstone) bool {
 		return tombstone.Index > index && tombstone.Times.Contains(encoded.Timestamp()) && tombstone.HasSource(encoded.Source())
 	})
 }
 
-// HidesValue reports whether a later deletion has removed a field's value in the row at index.
+// HidesValue reports whether retention or a later deletion has removed a field's value in the row at index.
 func (r *EntryReader) HidesValue(index topology.LogIndex, encoded row.Row, field row.FieldIndex) bool {
-	return slices.ContainsFunc(r.tombstones, func(tombstone memtable.Tombstone) bool {
+	return !r.snapshot.isRetained(encoded.Source(), field, encoded.Timestamp()) || slices.ContainsFunc(r.tombstones, func(tombstone memtable.Tombstone) bool {
 		return tombstone.Index > index && tombstone.Times.Contains(encoded.Timestamp()) && tombstone.HasSeries(encoded.Source(), field)
 	})
 }
@@ -224,5 +225,7 @@ func (s *Snapshot) LocateSegment(index topology.LogIndex) (rank int, last topolo
 
 // ReadSegment is Read for all times in the one segment with the given rank.
 func (r *Reader) ReadSegment(rank int, selection catalog.Selection, visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error) error {
-	return r.layers.ReadSegment(rank, selection, segment.From(r.snapshot.floors.Readings), visit)
+	return r.snapshot.visitRetained(selection, row.AllTime, func(part catalog.Selection, retained row.TimeRange) error {
+		return r.layers.ReadSegment(rank, part, retained, visit)
+	})
 }

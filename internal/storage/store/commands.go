@@ -17,6 +17,7 @@ const (
 	commandResolvedDeletion = 5
 	commandDirections       = 7
 	commandListing          = 8
+	commandKeep             = 10
 	commandVersion          = 1
 )
 
@@ -50,20 +51,23 @@ func ParseReadingsFloor(command []byte) int64 {
 }
 
 // FindExpiredRows returns the ordinals of the well-formed rows that Apply would drop, now or once
-// the readings floor has risen to pendingFloor.
+// the readings floor has risen to pendingFloor. For kept series it considers only the applied entries.
 func (s *Store) FindExpiredRows(rows []byte, pendingFloor int64) (ordinals []int) {
-	floor := max(s.ReadingsFloor(), pendingFloor)
-	for ordinal := 0; len(rows) > 0 && floor != math.MinInt64; ordinal++ {
+	s.mutex.Lock()
+	rules, floors := s.keep, s.floors.Raise(s.versions.Current().PurgedFloors)
+	s.mutex.Unlock()
+	floors.Readings = max(floors.Readings, pendingFloor)
+	for ordinal := 0; len(rows) > 0 && floors.Readings != math.MinInt64; ordinal++ {
 		var encoded row.Row
 		encoded, rows = row.NextRow(rows)
-		if encoded.Timestamp() < floor {
+		if encoded.Timestamp() < floors.Readings && !isRowKept(rules, floors, s.catalog.Load(), encoded) {
 			ordinals = append(ordinals, ordinal)
 		}
 	}
 	return ordinals
 }
 
-// ReadingsFloor returns the oldest timestamp that the store accepts.
+// ReadingsFloor returns the oldest timestamp that the store accepts for every series.
 func (s *Store) ReadingsFloor() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -89,6 +93,8 @@ func (s *Store) applyMaintenance(index topology.LogIndex, command []byte) {
 		}
 	case commandListing:
 		s.applyListing(index, command)
+	case commandKeep:
+		s.applyKeep(&arguments)
 	case commandDirections:
 		s.applyDirections(Directions(command[2:]))
 	}

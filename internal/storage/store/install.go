@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
@@ -41,6 +42,10 @@ func (s *Store) Install(download *Download, applied Position) error {
 			return fmt.Errorf("the definitions of segment [%d, %d] start at %+v, after the catalog's end %+v",
 				stored.First, stored.Last.Index, from, mark)
 		}
+	}
+	rules, err := keep.Decode(stored.Keep)
+	if err != nil {
+		return stored.ReportCorruption(err)
 	}
 
 	s.flushMutex.Lock()
@@ -78,6 +83,7 @@ func (s *Store) Install(download *Download, applied Position) error {
 			s.cache = nil
 			s.definitionStep = s.catalogState.lastStep
 			s.directions = Directions(s.versions.Current().Directions)
+			s.keep = rules
 		}
 	})
 }

@@ -81,7 +81,7 @@ func (m *maintenance) initialize(s *Store) {
 	m.runner = merge.Runner{
 		Commit:     func(merged *manifest.Segment) error { return s.commitSegment(merged, nil) },
 		Workspaces: &shared.mergeWorkspaces, BlockRows: options.BlockRows, Format: options.Format, Memory: options.Memory, Now: options.Now,
-		WrittenBytes: &shared.compactionBytes,
+		WrittenBytes: &shared.compactionBytes, LoadCatalog: s.Catalog,
 	}
 	m.planner = rollups.Planner{
 		MinRollupRows: options.MinRollupRows, RollupTileBytes: options.RollupTileBytes, FullRollupBytes: options.FullRollupBytes,

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 
@@ -28,11 +30,15 @@ type testReading struct {
 type testEntry struct {
 	command  []byte
 	readings []testReading
-	batchKey *row.BatchKey
-	deletion *testDeletion
-	floors   *Floors
+	// rowStarts, unless nil, holds the index in readings at which each row starts. Otherwise each reading is a row.
+	rowStarts []int
+	batchKey  *row.BatchKey
+	deletion  *testDeletion
+	floors    *Floors
 	// directions, unless nil, lists the field names that replace the declared directions.
 	directions []string
+	// keep, unless nil, lists the selectors of keptSelectors that replace those of the kept series.
+	keep []string
 }
 
 type testDeletion struct {
@@ -49,10 +55,13 @@ type model struct {
 	// directions lists the declared field names. directionDays holds, by field name, the days that expired while it was declared.
 	directions    []string
 	directionDays map[string]segment.TimeSet
+	// keep lists the selectors of the kept series. seriesFloors holds the greatest readings floor that each series has had.
+	keep         []string
+	seriesFloors map[testSeries]int64
 }
 
 func newModel() *model {
-	return &model{readings: map[testSeries]map[int64]row.Value{}, floors: Floors(segment.NoFloors), directionDays: map[string]segment.TimeSet{}}
+	return &model{readings: map[testSeries]map[int64]row.Value{}, floors: Floors(segment.NoFloors), seriesFloors: map[testSeries]int64{}, directionDays: map[string]segment.TimeSet{}}
 }
 
 func replayIntoModel(entries []testEntry) *model {
@@ -63,12 +72,46 @@ func replayIntoModel(entries []testEntry) *model {
 	return expected
 }
 
+// keptSelectors holds the series that each selector matches. An empty name matches all.
+var keptSelectors = map[string]testSeries{"f0": {field: "f0"}, "f3": {field: "f3"}, `{turbine="t0"}`: {source: "t0"}, `{turbine!=""}`: {}}
+
+// findFloor returns the readings floor of a series.
+func (m *model) findFloor(series testSeries) int64 {
+	for _, selector := range m.keep {
+		if matched := keptSelectors[selector]; cmp.Or(matched.source, series.source) == series.source && cmp.Or(matched.field, series.field) == series.field {
+			if floor, isKnown := m.seriesFloors[series]; isKnown {
+				return max(floor, m.floors.Rollups)
+			}
+			return m.floors.Rollups
+		}
+	}
+	return m.floors.Readings
+}
+
 func (m *model) apply(entry testEntry) {
-	for _, reading := range entry.readings {
+	if entry.keep != nil {
+		for series := range m.readings {
+			m.seriesFloors[series] = m.findFloor(series)
+		}
+		m.keep = entry.keep
+	}
+	isRefused := map[int]bool{}
+	findRow := func(index int) int {
+		if entry.rowStarts == nil {
+			return index
+		}
+		return sort.SearchInts(entry.rowStarts, index+1)
+	}
+	for index, reading := range entry.readings {
+		if reading.timestamp < m.floors.Readings && reading.timestamp < m.findFloor(reading.series) {
+			isRefused[findRow(index)] = true
+		}
+	}
+	for index, reading := range entry.readings {
 		if m.readings[reading.series] == nil {
 			m.readings[reading.series] = map[int64]row.Value{}
 		}
-		if reading.timestamp >= m.floors.Readings {
+		if !isRefused[findRow(index)] {
 			m.readings[reading.series][reading.timestamp] = reading.value
 		}
 	}
@@ -83,12 +126,13 @@ func (m *model) apply(entry testEntry) {
 	if entry.deletion != nil {
 		for _, series := range entry.deletion.dropped {
 			readings := slices.DeleteFunc(m.listReadings(series, row.AllTime, m.floors.Rollups), func(reading testReading) bool {
-				return reading.timestamp < m.floors.Readings && !rollup.IsNumeric(reading.value.Kind, reading.value.Bits)
+				return reading.timestamp < m.findFloor(series) && !rollup.IsNumeric(reading.value.Kind, reading.value.Bits)
 			})
 			if len(readings) > 0 {
 				panic(fmt.Sprintf("the deletion of %v drops a series with the readings %v", entry.deletion.times, readings))
 			}
 			delete(m.readings, series)
+			delete(m.seriesFloors, series)
 		}
 	}
 	if entry.directions != nil {
@@ -159,7 +203,8 @@ func (m *model) checkReadings(reader *Reader, selection catalog.Selection, times
 	names := reader.snapshot.Catalog()
 	var expected, expectedLatest, actual, actualLatest []testReading
 	for _, field := range selection.Fields {
-		readings := m.listReadings(nameSeries(names, selection.Source, field), times, m.floors.Readings)
+		series := nameSeries(names, selection.Source, field)
+		readings := m.listReadings(series, times, m.findFloor(series))
 		expected, expectedLatest = append(expected, readings...), append(expectedLatest, readings[max(0, len(readings)-1):]...)
 	}
 	slices.SortFunc(expectedLatest, func(a, b testReading) int { return strings.Compare(a.series.field, b.series.field) })
@@ -295,7 +340,14 @@ func (m *model) checkRandomQueries(snapshot *Snapshot, workload *workload, rando
 		}
 		times := workload.drawRange(random)
 		steps := []int64{0, segment.TenMinutes, segment.Hour, 9 * segment.TenMinutes, segment.Day, 7 * segment.Day, 1 + random.Int64N(segment.Day)}
-		if archived := m.floors.ClipArchived(times); archived.Min <= archived.Max {
+		floors := Floors{Readings: m.floors.Rollups, Rollups: m.floors.Rollups}
+		for _, field := range selection.Fields {
+			floors.Readings = max(floors.Readings, m.findFloor(nameSeries(names, selection.Source, field)))
+		}
+		if len(selection.Fields) == 0 {
+			floors = m.floors
+		}
+		if archived := floors.ClipArchived(times); archived.Min <= archived.Max {
 			times = row.TimeRange{Min: segment.LocateBucket(times.Min, segment.TenMinutes).Min, Max: segment.LocateBucket(times.Max, segment.TenMinutes).Max}
 			steps = steps[:len(steps)-1]
 		}

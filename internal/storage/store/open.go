@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
@@ -41,6 +42,10 @@ func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenRepo
 	}
 	current := versions.Current()
 	s.versions, s.floors, s.directions = versions, current.Floors, Directions(current.Directions)
+	if s.keep, err = keep.Decode(current.Keep); err != nil {
+		versions.Close()
+		return nil, OpenReport{}, fmt.Errorf("open store %s: %w", directory, err)
+	}
 	s.maintenance.runner.Versions, s.tiering.Versions = versions, versions
 	s.quarantine = quarantine{versions: versions, mutex: &s.mutex}
 	s.chargeCatalog()

@@ -80,9 +80,29 @@ func TestAnyHistoryEqualsReplay(t *testing.T) {
 	}
 }
 
+func TestAnyHistoryWithKeptSeriesEqualsReplay(t *testing.T) {
+	t.Parallel()
+	coverage := runSeeds(t, *seedCount/2, func(t *testing.T, seed uint64, coverage map[string]int) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		workload := newWorkload(random)
+		workload.maintenance, workload.keepsSeries, workload.period = true, true, max(workload.period, 30e9)
+		runWorkload(t, random, workload, coverage)
+	})
+	t.Log(coverage)
+	for _, name := range []string{"catch-up", "repair", "final rollups", "dropped series", "kept reading below final rollups"} {
+		if coverage[name] == 0 && *seedCount >= 100 && !t.Failed() {
+			t.Errorf("no seed reached the path %q", name)
+		}
+	}
+}
+
 func runScenario(t *testing.T, seed uint64, coverage map[string]int) {
 	random := rand.New(rand.NewPCG(seed, 1))
-	s := &scenario{t: t, random: random, workload: newWorkload(random), now: testStartTime, coverage: coverage}
+	runWorkload(t, random, newWorkload(random), coverage)
+}
+
+func runWorkload(t *testing.T, random *rand.Rand, workload *workload, coverage map[string]int) {
+	s := &scenario{t: t, random: random, workload: workload, now: testStartTime, coverage: coverage}
 	for i := range 3 {
 		options := makeSmallOptions()
 		options.Now = func() time.Time { return s.now }
@@ -251,6 +271,12 @@ func (s *scenario) compare(m *member) {
 	requireNoError(s.t, m.checkBatchIDs(entries, expected.floors.Readings))
 
 	s.coverage["comparison"]++
+	for series := range expected.readings {
+		if len(expected.keep) > 0 {
+			finalTimes := segment.Before(m.versions.Current().FindSegmentsFinalFloor())
+			s.coverage["kept reading below final rollups"] += len(expected.listReadings(series, finalTimes, expected.findFloor(series)))
+		}
+	}
 	if m == s.members[0] {
 		s.compareWithoutRollups(m)
 	}

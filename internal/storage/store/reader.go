@@ -4,6 +4,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/rollups"
@@ -23,6 +24,9 @@ type Reader struct {
 
 	summarizer       summarizer
 	prefixSummarizer summarizer
+	// Scratch memory for kept series.
+	storedTimes    segment.TimeSet
+	retainedLatest latest.Row
 }
 
 func (r *Reader) attach(s *Snapshot) {
@@ -34,7 +38,7 @@ func (r *Reader) attach(s *Snapshot) {
 	if s.cache != nil {
 		latestCache, windowCache = &s.cache.latest, &s.cache.windows
 	}
-	r.latest.Attach(&r.layers, latestCache, s.store.shared.nameOrders, s.floors.Readings)
+	r.latest.Attach(&r.layers, latestCache, s.store.shared.nameOrders, s.findLeastReadingsFloor())
 	r.windows.Attach(windowSource{r}, r.layers.State(), windowCache, s.floors.Readings)
 }
 
@@ -42,8 +46,9 @@ func (r *Reader) attach(s *Snapshot) {
 func (r *Reader) Read(selection catalog.Selection, times row.TimeRange,
 	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
 ) error {
-	times.Min = max(times.Min, r.snapshot.floors.Readings)
-	return r.layers.Read(selection, times, 0, visit)
+	return r.snapshot.visitRetained(selection, times, func(part catalog.Selection, retained row.TimeRange) error {
+		return r.layers.Read(part, retained, 0, visit)
+	})
 }
 
 // idleReaderDivisor is the ratio of the memory for queries to the largest reader that is reused. An idle one is not charged.
@@ -69,6 +74,9 @@ func (r *Reader) EstimateBytes() int { return r.layers.EstimateBytes() }
 // Scan passes the selection's data within times to scanner. Where only rollups are retained, the edges of times
 // must be multiples of 10 minutes and scanner must accept records of that width, or the error is an ErrSplitsRollup.
 func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner *Scanner) error {
+	if times.Min < r.snapshot.floors.Readings && r.snapshot.mayKeep(selection.Source) {
+		return r.scanKept(selection, times, scanner)
+	}
 	return r.rollups.Scan(selection, times, scanner)
 }
 
@@ -77,10 +85,16 @@ func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner 
 func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 	visit func(field row.FieldIndex, timestamp int64, value row.Value) error,
 ) error {
+	visitRetained := func(field row.FieldIndex, timestamp int64, value row.Value) error {
+		if !r.snapshot.isRetained(selection.Source, field, timestamp) {
+			return nil
+		}
+		return visit(field, timestamp, value)
+	}
 	access := r.suspendObjectAccess()
-	err := r.latest.Visit(selection, times, visit)
+	err := r.latest.Visit(selection, times, visitRetained)
 	if r.resumeObjectAccess(access, err) {
-		err = r.newUncachedLatest().Visit(selection, times, visit)
+		err = r.newUncachedLatest().Visit(selection, times, visitRetained)
 	}
 	return err
 }
@@ -90,9 +104,12 @@ func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange)
 	access := r.suspendObjectAccess()
 	result, err := r.latest.FindRow(selection, times)
 	if r.resumeObjectAccess(access, err) {
-		return r.newUncachedLatest().FindRow(selection, times)
+		result, err = r.newUncachedLatest().FindRow(selection, times)
 	}
-	return result, err
+	if err != nil {
+		return nil, err
+	}
+	return r.removeExpiredLatest(selection.Source, result), nil
 }
 
 // PrefetchLatest announces the next calls of FindLatestRow, up to latest.PrefetchedSources. selections must not be empty.

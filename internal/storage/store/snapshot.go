@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
@@ -20,6 +21,7 @@ type Snapshot struct {
 	floors       Floors
 	loggedFloors Floors
 	directions   Directions
+	keep         *keep.Rules
 	cache        *cacheGeneration // Nil if the snapshot has no memtables.
 	seals        []sealRecord
 	// definitionStep precedes the definitions that the snapshot has no rows of.
@@ -58,7 +60,7 @@ func (s *Snapshot) Clone() *Snapshot {
 	s.store.snapshotCount++
 	s.store.versions.PinVersion(s.state.Version)
 	return &Snapshot{
-		store: s.store, state: s.state, floors: s.floors, loggedFloors: s.loggedFloors, directions: s.directions,
+		store: s.store, state: s.state, floors: s.floors, loggedFloors: s.loggedFloors, directions: s.directions, keep: s.keep,
 		cache: s.cache, seals: s.seals, definitionStep: s.definitionStep, ordinal: s.ordinal,
 	}
 }
@@ -86,8 +88,8 @@ func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
 	// A received segment can lack data below a floor that this replica has not applied yet.
 	return &Snapshot{
 		store: s, state: layers.State{Version: s.versions.PinCurrent(), Catalog: s.catalog.Load(), Tombstones: s.versions.Current().Tombstones},
-		directions: s.directions,
-		floors:     Floors(floors.Raise(s.versions.Current().PurgedFloors)), loggedFloors: Floors(floors),
+		directions: s.directions, keep: s.keep,
+		floors: Floors(floors.Raise(s.versions.Current().PurgedFloors)), loggedFloors: Floors(floors),
 	}
 }
 
@@ -103,7 +105,7 @@ func (s *Snapshot) addMemtable(table *memtable.Table) {
 // Catalog returns the shard's catalog. It may define series that have no readings in the snapshot; see FindLaterSeries.
 func (s *Snapshot) Catalog() *catalog.Catalog { return s.state.Catalog }
 
-// Floors returns the retention floors. Reads hide everything below them.
+// Floors returns the retention floors. Reads hide everything below them, except for kept series; see FindFloors.
 func (s *Snapshot) Floors() Floors { return s.floors }
 
 // LoggedFloors returns the floors of the applied entries. After a forced recovery they can be lower than Floors.

@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/tiering"
@@ -48,6 +49,7 @@ type Store struct {
 	frozen         []*memtable.Table // Oldest first, and all newer than the segments. Never modified in place.
 	floors         segment.Floors    // In force at the last applied entry.
 	directions     Directions        // In force at the last applied entry.
+	keep           *keep.Rules       // In force at the last applied entry.
 	cache          *cacheGeneration  // Nil until the next snapshot.
 	definitionStep *definitionStep   // The last extension of the catalog whose rows snapshots see.
 	seals          []sealRecord      // Oldest first. Never modified in place.
@@ -67,7 +69,7 @@ func (s *Store) Seal(last Position) {
 	if last.Index < table.First {
 		return
 	}
-	table.Seal(last, s.catalog.Load().Mark(), s.floors, string(s.directions))
+	table.Seal(last, s.catalog.Load().Mark(), s.floors, string(s.directions), s.keep.Encoded())
 	s.frozen = append(slices.Clip(s.frozen), table)
 	s.recordSeal(table)
 	s.active = memtable.New(last.Index+1, table.EndMark)

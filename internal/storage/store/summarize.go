@@ -26,6 +26,9 @@ func (r *Reader) Summarize(selection catalog.Selection, times row.TimeRange, ste
 		return fmt.Errorf("step %d is negative", step)
 	}
 	floors := r.snapshot.floors
+	if times.Min < floors.Readings {
+		floors = r.snapshot.FindFloors(selection)
+	}
 	archived := floors.ClipArchived(times)
 	if archived.Min <= archived.Max && (step%segment.TenMinutes != 0 || !segment.IsAligned(archived, segment.TenMinutes)) {
 		return floors.ReportSplitRollup()

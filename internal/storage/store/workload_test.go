@@ -3,8 +3,10 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -29,6 +32,8 @@ type workload struct {
 	sourceCount, fieldCount int
 	start, now, period      int64
 	maintenance             bool
+	// keepsSeries adds declarations of kept series, and more floors and late rows.
+	keepsSeries bool
 	// samplePeriods, if not empty, holds the number of periods between the readings of a field, by its index modulo the length.
 	samplePeriods []int64
 }
@@ -90,6 +95,10 @@ func (w *workload) drawValue(field int) row.Value {
 func (w *workload) appendEntry() {
 	var entry testEntry
 	switch choice := w.random.IntN(100); {
+	case w.keepsSeries && choice >= 12 && choice < 17:
+		entry = w.makeKeep()
+	case w.keepsSeries && choice >= 17 && choice < 21:
+		entry = w.makeRetention(min(w.now, w.drawTimestamp(w.random)))
 	case w.maintenance && choice < 4:
 		entry = w.makeDeletion()
 	case w.maintenance && choice < 8:
@@ -106,9 +115,18 @@ func (w *workload) makeRetention(timestamp int64) testEntry {
 	floors := Floors{Readings: segment.LocateBucket(timestamp, segment.Day).Min, Rollups: math.MinInt64}
 	if floors.Readings > math.MinInt64 && w.random.IntN(2) == 0 {
 		floors.Rollups = floors.Readings - w.random.Int64N(3)*segment.Day
+		if w.keepsSeries {
+			floors.Rollups -= 2 * segment.Day
+		}
 	}
 	w.floors = Floors(segment.Floors(w.floors).Raise(segment.Floors(floors)))
 	return testEntry{command: EncodeRetention(floors.Readings, floors.Rollups), floors: &floors}
+}
+
+// makeKeep declares a random subset of keptSelectors.
+func (w *workload) makeKeep() testEntry {
+	selectors := slices.DeleteFunc(slices.Sorted(maps.Keys(keptSelectors)), func(string) bool { return w.random.IntN(2) == 0 })
+	return testEntry{command: EncodeKeep(keep.Declaration{Version: uint64(len(w.entries) + 1), Selectors: selectors}), keep: selectors}
 }
 
 // makeDirections declares the field f0, f1 or none.
@@ -193,7 +211,7 @@ func (w *workload) makeBatch() testEntry {
 		switch choice := w.random.IntN(1000); {
 		case choice < 2:
 			timestamp = []int64{math.MinInt64, math.MaxInt64}[choice]
-		case choice < 40:
+		case choice < 40 || w.keepsSeries && choice >= 800:
 			timestamp = w.drawTimestamp(w.random)
 		case choice < 80:
 			timestamp -= w.random.Int64N(20) * w.period
@@ -212,6 +230,7 @@ func (w *workload) makeBatch() testEntry {
 		if field := w.random.IntN(w.fieldCount); len(fields) == 0 || w.random.IntN(10) == 0 {
 			fields = append(fields, row.NamedField{Name: fmt.Sprint("f", field), Value: w.drawValue(field)})
 		}
+		entry.rowStarts = append(entry.rowStarts, len(entry.readings))
 		for _, field := range fields {
 			entry.readings = append(entry.readings, testReading{testSeries{fmt.Sprint("t", source), field.Name}, timestamp, field.Value})
 		}

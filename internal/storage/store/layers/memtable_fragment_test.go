@@ -28,7 +28,7 @@ func TestLargeMemtableSourceIsTransposedInSteps(t *testing.T) {
 			builder := row.BeginRow(nil, source, int64(timestamp))
 			builder.Add(0, row.StringValue(makeText(int64(timestamp), version)))
 			builder.Add(1, row.IntValue(int64(version)))
-			table.AddRows(builder.Finish(), names, 0)
+			table.AddRows(builder.Finish(), names, 0, nil)
 		}
 	}
 	var reader Reader

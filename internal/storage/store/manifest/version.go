@@ -24,6 +24,7 @@ type Version struct {
 	Durable    segment.Position // The last entry that the segments cover.
 	Floors     segment.Floors   // The retention floors in force at Durable.
 	Directions string           // The declaration of directions in force at Durable.
+	Keep       string           // The encoded rules of the kept series in force at Durable.
 	// A received or rewritten file can reflect entries after Durable. PurgedFloors are the floors below which a file lacks data,
 	// and PurgedIndex is the last entry that a file reflects. The version must not be read at an earlier index.
 	PurgedFloors segment.Floors
@@ -64,7 +65,7 @@ func (v *Version) addRollups(rollups *RollupSet) {
 	v.NewestRollupTimestamp = math.MinInt64
 	for _, stored := range v.Segments {
 		v.Files = append(v.Files, &stored.StoredFile)
-		v.Directions = stored.Directions
+		v.Directions, v.Keep = stored.Directions, stored.Keep
 		v.FinalFloor = max(v.FinalFloor, stored.FinalFloor())
 		v.HasArchives = v.HasArchives || stored.ArchiveTimes != segment.NoTime
 		if stored.Last.Index > rollups.Index {

@@ -30,7 +30,7 @@ func (f *Flusher) WriteSegment(file vfs.File, table *Table, names *catalog.Catal
 ) (segment.Result, error) {
 	writer, transposer, view := &f.writer, &f.transposer, table.View()
 	header := segment.Header{First: table.First, Last: table.Last, Floors: table.floors, PurgedFloors: segment.NoFloors, Directions: table.directions}
-	header.Listings = table.Listings
+	header.Listings, header.Keep = table.Listings, table.keep
 	writer.SharesTimestamps, writer.GroupsFields = true, format.Allows(topology.Format6)
 	writer.Reset(file, header, codec.Fast)
 

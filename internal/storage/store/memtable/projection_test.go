@@ -58,7 +58,7 @@ func checkProjections(t *testing.T, seed uint64) {
 	table := New(1, catalog.Mark{})
 	names := catalog.New()
 	names.DefineSource(row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t0"}}))
-	table.AddRows(rows, names, 0)
+	table.AddRows(rows, names, 0, nil)
 	view, projected := table.View(), row.FieldIndex(random.IntN(fieldCount))
 	for _, fields := range [][]row.FieldIndex{nil, {projected}, {projected}, {projected / 2, projected + 1}} {
 		var converter columnar.Transposer

@@ -57,6 +57,7 @@ type Table struct {
 	Last       segment.Position
 	EndMark    catalog.Mark
 	floors     segment.Floors
+	keep       string
 	directions string
 }
 
@@ -95,9 +96,9 @@ func New(first topology.LogIndex, startMark catalog.Mark) *Table {
 	}
 }
 
-// AddRows indexes numbered rows. It skips those below floor, and skips and counts those without a defined source.
+// AddRows indexes numbered rows. It skips those below floor unless a non-nil isKept accepts them, and skips and counts those without a defined source.
 // A leader appends neither; see Store.CheckIDs and Store.FindExpiredRows.
-func (t *Table) AddRows(rows []byte, names *catalog.Catalog, floor int64) (undefinedCount int) {
+func (t *Table) AddRows(rows []byte, names *catalog.Catalog, floor int64, isKept func(row.Row) bool) (undefinedCount int) {
 	*t.commands.extend(t.commandCount) = rows
 	rowCount := t.RowCount
 	times := t.Times
@@ -114,7 +115,7 @@ func (t *Table) AddRows(rows []byte, names *catalog.Catalog, floor int64) (undef
 			undefinedCount++
 			continue
 		}
-		if timestamp < floor {
+		if timestamp < floor && (isKept == nil || !isKept(encoded)) {
 			continue
 		}
 		rowCount++
@@ -180,7 +181,7 @@ func (t *Table) AddTombstone(tombstone *segment.Tombstone, previous *catalog.Cat
 }
 
 // Seal ends the table at last, with the state that is in force there. The table does not change afterward.
-func (t *Table) Seal(last segment.Position, endMark catalog.Mark, floors segment.Floors, directions string) {
+func (t *Table) Seal(last segment.Position, endMark catalog.Mark, floors segment.Floors, directions, keep string) {
 	last.Membership = slices.Clone(last.Membership)
-	t.Last, t.EndMark, t.floors, t.directions = last, endMark, floors, directions
+	t.Last, t.EndMark, t.floors, t.directions, t.keep = last, endMark, floors, directions, keep
 }

@@ -225,10 +225,13 @@ func NeedsReclaim(current *manifest.Version, stored *manifest.Segment, floors se
 }
 
 func needsCleanup(current *manifest.Version, stored *manifest.Segment, floors segment.Floors, minQuantiles int) bool {
-	return !hasCleanupFailed(current, stored) && (hasExpiredData(stored, floors, minQuantiles) || len(current.FindPendingTombstones(stored)) > 0)
+	return !hasCleanupFailed(current, stored) && (hasExpiredData(current, stored, floors, minQuantiles) || len(current.FindPendingTombstones(stored)) > 0)
 }
 
-func hasExpiredData(stored *manifest.Segment, floors segment.Floors, minQuantiles int) bool {
+func hasExpiredData(current *manifest.Version, stored *manifest.Segment, floors segment.Floors, minQuantiles int) bool {
+	if current.Keep != "" {
+		return hasExpiredBesideKept(stored, floors, minQuantiles)
+	}
 	// PurgedFloors.Readings does not count: below it, earlier releases left archives and sparse readings.
 	if max(stored.FinalFloor(), stored.PurgedFloors.Rollups) >= floors.Readings {
 		return false

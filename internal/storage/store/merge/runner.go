@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
@@ -32,6 +33,8 @@ type Runner struct {
 	Format     *topology.ClusterFormat // Limits the segment version.
 	Memory     *memory.Budget
 	Now        func() time.Time
+	// LoadCatalog returns the present catalog of the store.
+	LoadCatalog func() *catalog.Catalog
 	// WrittenBytes counts the bytes of the merged segments.
 	WrittenBytes *atomic.Int64
 }
@@ -96,6 +99,12 @@ func (r *Runner) writeSegment(ctx context.Context, current *manifest.Version, in
 
 func (j *job) createSegment(ctx context.Context, priority diskspace.Priority) (*manifest.Segment, error) {
 	r, current, inputs := j.runner, j.version, j.inputs
+	var err error
+	if j.keep, err = keep.Decode(current.Keep); err != nil {
+		return nil, err
+	} else if j.keep != nil {
+		j.names = r.LoadCatalog()
+	}
 	space := r.Versions.Disk.NewReservation(priority)
 	defer space.Release()
 	if priority != diskspace.Reclaim && (len(inputs) > 1 || !inputs[0].IsStub()) { // That output may be far smaller than its input, so it reserves as it grows.
@@ -110,7 +119,7 @@ func (j *job) createSegment(ctx context.Context, priority diskspace.Priority) (*
 		header.First, header.Last = min(header.First, input.First), input.Last
 		header.Floors, header.PurgedFloors = header.Floors.Raise(input.Floors), header.PurgedFloors.Raise(input.PurgedFloors)
 		header.PurgedIndex = max(header.PurgedIndex, input.PurgedIndex)
-		header.Directions = input.Directions
+		header.Directions, header.Keep = input.Directions, input.Keep
 		header.RaiseFinalFloor(input.FinalFloor())
 		for _, tombstone := range current.FindPendingTombstones(input) {
 			header.PurgedIndex = max(header.PurgedIndex, tombstone.Index)
@@ -165,6 +174,8 @@ type job struct {
 	inputs  []*manifest.Segment
 	floors  segment.Floors
 	effort  codec.Effort
+	keep    *keep.Rules
+	names   *catalog.Catalog // Nil if keep is.
 	// substitute, unless nil, supplies the blocks of the sole input. See Runner.Rebuild.
 	substitute *manifest.Segment
 }
@@ -173,7 +184,7 @@ type job struct {
 func (j *job) checkNeeded() (bool, error) {
 	input := j.inputs[0]
 	pending := j.version.FindPendingTombstones(input)
-	if len(j.inputs) > 1 || len(pending) == 0 || hasExpiredData(input, j.floors, minReclaimedQuantiles) {
+	if len(j.inputs) > 1 || len(pending) == 0 || hasExpiredData(j.version, input, j.floors, minReclaimedQuantiles) {
 		return true, nil
 	}
 	isAffected, err := input.HasDeletedSource(pending)
@@ -217,7 +228,7 @@ func (j *job) write(ctx context.Context, file vfs.File, header segment.Header, t
 	if err := j.writeSources(ctx, workspace, streams); err != nil {
 		return segment.Result{}, err // The workspace is in an intermediate state, and is not reused.
 	}
-	if err := dedup.Merge(writer, batchInputs, j.floors.Readings); err != nil {
+	if err := dedup.Merge(writer, batchInputs, j.findBatchFloor()); err != nil {
 		return segment.Result{}, err
 	}
 	workspace.decoder.ReleaseObjects()

@@ -15,7 +15,7 @@ func (s *segmentStream) canSkipUnread(times row.TimeRange) bool {
 	if file := s.reader.File(); !file.Damaged() && !file.IsStub() {
 		return false
 	}
-	return times.Max < s.job.floors.Readings || slices.ContainsFunc(s.tombstones, func(tombstone *segment.Tombstone) bool {
+	return times.Max < s.floor || slices.ContainsFunc(s.tombstones, func(tombstone *segment.Tombstone) bool {
 		deleted := tombstone.TimesOf(s.source)
 		return deleted.Contains(times.Min) && deleted.Contains(times.Max) &&
 			tombstone.Series.FindCoverage(s.source&^segment.ArchiveSource) == series.AllFields
@@ -24,15 +24,17 @@ func (s *segmentStream) canSkipUnread(times row.TimeRange) bool {
 
 // segmentStream yields the blocks of one merge input, source by source, without hidden data.
 type segmentStream struct {
-	job        *job
-	reader     segment.Reader
-	tombstones []*segment.Tombstone
-	nextChunk  int
-	entries    []segment.SourceEntry // The rest of the current directory chunk.
-	source     row.SourceID
-	index      segment.SourceIndex
-	blocks     []segment.BlockEntry // The rest of the current source.
-	substitute *substituteReader    // Nil unless another object supplies the blocks.
+	job         *job
+	reader      segment.Reader
+	tombstones  []*segment.Tombstone
+	nextChunk   int
+	entries     []segment.SourceEntry // The rest of the current directory chunk.
+	source      row.SourceID
+	floor       int64           // The result of findSourceFloor for source.
+	storedTimes segment.TimeSet // Scratch memory.
+	index       segment.SourceIndex
+	blocks      []segment.BlockEntry // The rest of the current source.
+	substitute  *substituteReader    // Nil unless another object supplies the blocks.
 }
 
 func (s *segmentStream) reset(job *job, stored *manifest.Segment, decoder *segment.Decoder) {
@@ -57,7 +59,7 @@ func (s *segmentStream) loadDirectory() (err error) {
 
 func (s *segmentStream) beginSource() error {
 	entry := s.entries[0]
-	s.source = entry.Source
+	s.source, s.floor = entry.Source, s.job.findSourceFloor(entry.Source)
 	s.entries = s.entries[1:]
 	if s.canSkipUnread(entry.Times) {
 		s.blocks = nil
@@ -88,7 +90,7 @@ func (s *segmentStream) ReportCorruption(cause error) error {
 func (s *segmentStream) LoadBlock(block *segment.Block) error {
 	entry := s.blocks[0]
 	s.blocks = s.blocks[1:]
-	if entry.Times.Max < s.job.floors.Readings || s.canSkipUnread(entry.Times) {
+	if entry.Times.Max < s.floor || s.canSkipUnread(entry.Times) {
 		block.Reset()
 		return nil
 	}
@@ -113,9 +115,9 @@ func (s *segmentStream) LoadBlock(block *segment.Block) error {
 			}
 		}
 	}
-	if expiredCount, _ := slices.BinarySearch(block.Timestamps, s.job.floors.Readings); expiredCount > 0 {
+	if len(block.Timestamps) > 0 && block.Timestamps[0] < s.job.floors.Readings {
 		for i := range block.Columns {
-			block.Columns[i].RemoveRows(0, expiredCount)
+			s.removeExpiredRows(block, i)
 		}
 		removed = true
 	}

@@ -99,6 +99,32 @@ func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner 
 	return err
 }
 
+// ScanReadings is Scan without the rollup files, for a range between the floors in which the segments retain the readings.
+// Below readingsFloor, scanner receives only 10-minute records of them.
+func (r *Reader) ScanReadings(selection catalog.Selection, times row.TimeRange, readingsFloor int64, scanner *Scanner) error {
+	if r.version.LacksTombstones {
+		return manifest.ErrLacksTombstones
+	}
+	if scanner.VisitRecords == nil {
+		times.Min = max(times.Min, readingsFloor)
+	}
+	if times.Min > times.Max {
+		return nil
+	}
+	r.hidden.reader, r.hidden.scanner = r, scanner
+	err := r.layers.LoadFragments(selection, times, 0)
+	for i := 0; i < len(selection.Fields) && err == nil; i++ {
+		scanner.field = selection.Fields[i]
+		if times.Min < readingsFloor {
+			err = r.hidden.send(segment.Intersect(times, segment.Before(readingsFloor)))
+		}
+		if err == nil {
+			err = r.layers.MergeField(scanner.field, segment.Intersect(times, segment.From(readingsFloor)), (*scannerSink)(scanner))
+		}
+	}
+	return err
+}
+
 // beginScan loads the layers that the derived rollups do not reflect, and reports whether those rollups are of use.
 func (r *Reader) beginScan(selection catalog.Selection, times row.TimeRange, scanner *Scanner) (usesRollups bool, err error) {
 	current := r.version
