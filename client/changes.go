@@ -50,7 +50,8 @@ const (
 	ChangeDeletion
 	// ChangeBucket says that the series' bucket [Time, End) may have changed.
 	ChangeBucket
-	// ChangeFloor says that retention has removed all readings before End.
+	// ChangeFloor says that retention has removed all readings before End, and before OtherEnd those of the series
+	// that match none of the selectors Keep.
 	ChangeFloor
 	// ChangeCursor has the Cursor that continues the feed after the preceding changes. Store it once those are processed.
 	ChangeCursor
@@ -65,6 +66,9 @@ type Change struct {
 	Time, End time.Time
 	Value     any // float64, int64, uint64, bool or string.
 	Cursor    string
+	// Keep and OtherEnd are set for a ChangeFloor.
+	Keep     []string
+	OtherEnd time.Time
 }
 
 // Labels returns a new map with all labels of the series.
@@ -189,7 +193,10 @@ func (r *changeReader) yieldEvent(event *changepage.Event) error {
 		change.Time, change.End = time.Unix(0, event.Times.Min), time.Unix(0, event.Times.Max).Add(time.Nanosecond)
 		isContinued = r.yield(change, nil)
 	case changepage.EventFloors:
-		isContinued = r.yield(Change{Type: ChangeFloor, Time: time.Unix(0, math.MinInt64), End: time.Unix(0, event.ReadingsFloor)}, nil)
+		isContinued = r.yield(Change{
+			Type: ChangeFloor, Time: time.Unix(0, math.MinInt64), End: time.Unix(0, event.ReadingsFloor),
+			Keep: event.Keep, OtherEnd: time.Unix(0, event.OtherReadingsFloor),
+		}, nil)
 	case changepage.EventCursor:
 		r.Cursor = string(event.Text)
 		isContinued = r.yield(Change{Type: ChangeCursor, Cursor: r.Cursor}, nil)

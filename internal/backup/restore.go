@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -124,13 +125,7 @@ func (d Directory) ReadDirections(manifest *Manifest) (store.Directions, error) 
 	var newest Segment
 	var newestShard topology.ShardID
 	for shard, listing := range manifest.Shards {
-		var last Segment
-		for _, listed := range listing.Segments {
-			if listed.First != 0 && listed.Last > last.Last {
-				last = listed
-			}
-		}
-		if last.First != 0 && last.FlushSeconds >= newest.FlushSeconds {
+		if last := findLastSegment(listing.Segments); last.First != 0 && last.FlushSeconds >= newest.FlushSeconds {
 			newest = last
 			newestShard = topology.ShardID(shard)
 		}
@@ -142,6 +137,40 @@ func (d Directory) ReadDirections(manifest *Manifest) (store.Directions, error) 
 	defer file.Close()
 	info, err := file.ReadInfo()
 	return store.ParseStoredDirections(info.Directions), err
+}
+
+// ReadKeep returns the newest declaration of kept series that a shard of a backup has.
+func (d Directory) ReadKeep(manifest *Manifest) (newest keep.Declaration, err error) {
+	for shard, listing := range manifest.Shards {
+		last := findLastSegment(listing.Segments)
+		if last.First == 0 {
+			continue
+		}
+		file := d.openSegment(topology.ShardID(shard), last)
+		info, err := file.ReadInfo()
+		file.Close()
+		if err != nil {
+			return newest, err
+		}
+		rules, err := keep.Decode(info.Keep)
+		if err != nil {
+			return newest, err
+		}
+		if declared := rules.Declaration(); declared.Version > newest.Version {
+			newest = declared
+		}
+	}
+	return newest, nil
+}
+
+// findLastSegment returns the zero Segment if files has only rollups.
+func findLastSegment(files []Segment) (last Segment) {
+	for _, listed := range files {
+		if listed.First != 0 && listed.Last > last.Last {
+			last = listed
+		}
+	}
+	return last
 }
 
 func (d Directory) openSegment(shard topology.ShardID, listed Segment) *segment.File {

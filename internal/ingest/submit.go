@@ -201,7 +201,7 @@ func (r *requestState) removeRefusedRows(part *replica.Part, state *destinationS
 			link = &record.next
 			continue
 		}
-		if part.Outcome == replica.SeriesLimit && r.hasID { // A shard's floor never falls, so Expired recurs.
+		if part.Outcome == replica.SeriesLimit && r.hasID { // Expired recurs, or becomes Omitted once the series are kept.
 			r.omitLine(state, record, current, causeSeriesLimit)
 			r.addRefusedRow(current, sharding.Route{Destination: state.Destination, Epoch: state.epoch})
 		} else {

@@ -228,7 +228,7 @@ func (n *Node) Start(ctx context.Context) error {
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.Layout().ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[clustermap.RestoredFromRecordKey],
 		BatchDelay:     config.MaxBatchDelay,
-		RetentionFloor: func() int64 { return n.Retention.ReadingsFloor() },
+		RetentionFloor: func() int64 { return n.Retention.WriteFloor() },
 	})
 	n.Queries = query.NewService(query.Config{
 		Router: n.Router, Node: id, Engine: n.Engine, Transport: n.transport,

@@ -79,6 +79,7 @@ type feed struct {
 type roundResult struct {
 	hasReachedEnds, hasBacklog bool
 	floors                     segment.Floors
+	keep                       []string // The selectors that any shard has.
 	directoryEpoch             sharding.DirectoryEpoch
 	shardCount                 int
 }
@@ -194,13 +195,15 @@ func (f *feed) runRound(ctx context.Context, round *plan.FeedRound) (roundResult
 		return result, nil
 	}
 	previous := f.cursor.floors
-	if result.floors.Raise(previous) != previous {
-		f.output.AppendFloors(result.floors.Readings, result.floors.Rollups)
+	slices.Sort(result.keep)
+	keepHash := hashKeep(result.keep)
+	if result.floors.Raise(previous) != previous || keepHash != f.cursor.keepHash && result.floors != segment.NoFloors {
+		f.output.AppendFloors(result.floors.Readings, result.floors.Rollups, result.keep...)
 		if err := f.sendEvents(f.output.TakePage()); err != nil {
 			return result, err
 		}
 	}
-	f.cursor.floors = result.floors
+	f.cursor.floors, f.cursor.keepHash = result.floors, keepHash
 	return result, nil
 }
 
@@ -248,6 +251,11 @@ func (f *feed) handleReport(encoded []byte, round *plan.FeedRound, result *round
 		f.ends[shard] = position.DeletionIndex
 	}
 	result.shardCount++
+	for _, selector := range report.Keep {
+		if !slices.Contains(result.keep, selector) {
+			result.keep = append(result.keep, selector)
+		}
+	}
 	result.hasReachedEnds = result.hasReachedEnds && position.Index >= f.ends[shard]
 	result.hasBacklog = result.hasBacklog || position.Index < position.DeletionIndex
 	result.floors = segment.Floors{Readings: min(result.floors.Readings, report.Floors.Readings), Rollups: min(result.floors.Rollups, report.Floors.Rollups)}

@@ -31,7 +31,16 @@ type feedCursor struct {
 	// directoryEpoch is one before which the subscriber has the deletions of all shards; see plan.FeedRound.
 	directoryEpoch sharding.DirectoryEpoch
 	floors         segment.Floors      // The least of all shards in the last round.
+	keepHash       uint64              // The result of hashKeep in the last round.
 	positions      []plan.FeedPosition // By shard.
+}
+
+// hashKeep returns 0 without selectors.
+func hashKeep(selectors []string) uint64 {
+	if len(selectors) == 0 {
+		return 0
+	}
+	return xxh3.Hash(wire.AppendStrings(nil, selectors...)) | 1
 }
 
 func (c *feedCursor) encode() string {
@@ -40,6 +49,9 @@ func (c *feedCursor) encode() string {
 	previous := &plan.FeedPosition{}
 	for shard := range c.positions {
 		encoded, previous = c.positions[shard].Append(encoded, previous), &c.positions[shard]
+	}
+	if c.keepHash != 0 {
+		encoded = binary.LittleEndian.AppendUint64(encoded, c.keepHash)
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
 }
@@ -67,6 +79,9 @@ func parseFeedCursor(text, clusterID string) (feedCursor, error) {
 	for range min(count, sharding.MaxShardCount) {
 		position = plan.DecodeFeedPosition(&decoder, &position)
 		cursor.positions = append(cursor.positions, position)
+	}
+	if decoder.Len() > 0 {
+		cursor.keepHash = decoder.Uint64()
 	}
 	if decoder.Err() != nil || decoder.Len() > 0 {
 		return cursor, invalid

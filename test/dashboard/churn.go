@@ -17,21 +17,25 @@ import (
 
 // The churn workload adds turbines to its farms throughout the run, deletes whole series and turbines, and rebuilds the directory.
 // It writes to the first days above the readings floor, and raises that floor by a day every few seconds. Rollups are
-// kept, so the model's aggregates stay valid when their readings expire.
+// kept, so the model's aggregates stay valid when their readings expire. The series of one farm are kept, and it also writes below the floor.
 const (
+	keptFarmIndex = 5
+	keptSelector  = `{dashboard=~"churn.*",farm=~".*-f5"}`
+
 	churnTurbinesPerFarm = 100
 	writableDays         = 4
 	// minChurnFloor is in 1920, long before the timestamps of the other workloads.
 	minChurnFloor = -18_000 * day
 )
 
-var churnKinds = []string{"rollup", "rollup_promql", "rollup_mean", "rollup_energy", "retained_readings"}
+var churnKinds = []string{"rollup", "rollup_promql", "rollup_mean", "rollup_energy", "retained_readings", "kept_readings"}
 
 // churningFarm is a farm of the churn workload.
 type churningFarm struct {
 	*farm
 	// observedFloor is the floor above which the current change stays.
 	observedFloor atomic.Int64
+	isKept        bool
 	retryable     []sentBatch
 }
 
@@ -45,7 +49,7 @@ func (w *Workload) startChurn(ctx context.Context) {
 	var farms []*churningFarm
 	for _, sender := range []sender{&lineSender{}, &spoolSender{}, &remoteSender{}, &lineSender{}, &lineSender{}, &lineSender{}} {
 		added := w.addFarm(w.name+"-f", w.name+"-t", churnTurbinesPerFarm, sender)
-		farms = append(farms, &churningFarm{farm: added})
+		farms = append(farms, &churningFarm{farm: added, isKept: len(farms) == keptFarmIndex})
 	}
 	floor, err := w.readFloor()
 	w.recordError(err)
@@ -106,7 +110,7 @@ func (w *Workload) raiseFloor(ctx context.Context, baseURL string, farms []*chur
 	}
 	// The extra hour keeps midnight from raising the floor further.
 	period := fmt.Sprintf("%dd", (getCurrentTime()+hour-floor)/day)
-	return w.client.PostForm(baseURL+"/api/v1/retention", url.Values{"readings": {period}, "confirm": {"true"}})
+	return w.client.PostForm(baseURL+"/api/v1/retention", url.Values{"readings": {period}, "keep": {keptSelector}, "confirm": {"true"}})
 }
 
 func (f *churningFarm) changeData(ctx context.Context) error {
@@ -148,6 +152,9 @@ func drawTime(random *rand.Rand, firstDay int64, dayCount int64) int64 {
 // buildRun returns evenly spaced rows, which are dense enough for every level of rollups or only for some.
 func (f *churningFarm) buildRun(t *turbine) (rows []row) {
 	start := drawTime(f.random, f.observedFloor.Load(), pickRandom[int64](f.random, 1, 2, writableDays))
+	if f.isKept && f.random.IntN(2) == 0 {
+		start = drawTime(f.random, max(f.firstFloor, f.observedFloor.Load()-writableDays*day), writableDays)
+	}
 	period := pickRandom(f.random, second, 10*second, 10*second, minute, 90*second, 10*minute)
 	for index := range pickRandom[int64](f.random, 1, 3, 70, 140, 400) {
 		rows = append(rows, f.drawRow(t, start+index*period))
@@ -170,7 +177,7 @@ func (f *churningFarm) writeRuns(ctx context.Context, turbines ...*turbine) erro
 
 // repeatEarlierBatch must change nothing, also after a correction or a deletion.
 func (f *churningFarm) repeatEarlierBatch(ctx context.Context) error {
-	f.retryable = slices.DeleteFunc(f.retryable, func(batch sentBatch) bool { return batch.floor < f.observedFloor.Load() })
+	f.retryable = slices.DeleteFunc(f.retryable, func(batch sentBatch) bool { return !f.isKept && batch.floor < f.observedFloor.Load() })
 	if len(f.retryable) == 0 {
 		return nil
 	}
@@ -247,6 +254,9 @@ func (w *Workload) drawChurnTurbines(random *rand.Rand) []*turbine {
 
 func (w *Workload) drawChurnQuery(random *rand.Rand, kind string) *query {
 	q := &query{kind: kind, turbines: w.drawChurnTurbines(random), fields: []int{random.IntN(1 + random.IntN(len(fieldNames)))}}
+	if kind == "kept_readings" {
+		q.turbines, q.isKept = w.farms[keptFarmIndex].turbines, true
+	}
 	selector := w.formatSelector(q.turbines, q.fields)
 	floor := w.floor.Load()
 	step := pickRandom(random, 7*day, day, day, hour, 10*minute)
@@ -259,6 +269,8 @@ func (w *Workload) drawChurnQuery(random *rand.Rand, kind string) *query {
 		if q.isLatest {
 			q.endpoint = "latest"
 		}
+	case "kept_readings":
+		q.setRange(selector, floor+day, 2*writableDays*day)
 	case "rollup_energy":
 		q.function = pickRandom(random, weightedFunctions...)
 		q.setSteps(selector, end, step)

@@ -65,6 +65,8 @@ type query struct {
 	// function reduces each window. Without one, the answer has all readings of the only window, or its last if isLatest.
 	function string
 	isLatest bool
+	// isKept means that no reading of the series expires.
+	isKept bool
 	// isCombined means one mean over all turbines.
 	isCombined bool
 	// maxGap and isLinear apply to the time-weighted functions, and maxGap also to gaps and analyses.
@@ -264,7 +266,7 @@ func (w *Workload) checkQuery(client *apiclient.Client, baseURL string, q *query
 		parameters.Set("consistency", "follower")
 	}
 	body, err := q.sendRequest(client, baseURL, parameters)
-	hasExpired := w.options.Churn && w.floor.Load() > q.windows[0].start-q.maxGap
+	hasExpired := w.options.Churn && !q.isKept && w.floor.Load() > q.windows[0].start-q.maxGap
 	if err != nil && (!hasExpired || !q.needsReadings || !errors.Is(err, apiclient.ErrInvalid)) {
 		return err
 	}

@@ -3,6 +3,7 @@
 package subscriber
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,9 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
@@ -46,6 +50,7 @@ type Subscriber struct {
 	// The running goroutine owns these fields.
 	cursor      string
 	copied      readingSet
+	labels      map[string]client.Labels // By the key of copied.
 	shownWrites map[string]bool
 	counts      map[string]int
 	err         error
@@ -79,7 +84,7 @@ func Start(options Options) (*Subscriber, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Subscriber{
 		options: options, client: opened, cancel: cancel,
-		cursor: client.CursorSnapshot, copied: readingSet{}, shownWrites: map[string]bool{}, counts: map[string]int{},
+		cursor: client.CursorSnapshot, copied: readingSet{}, labels: map[string]client.Labels{}, shownWrites: map[string]bool{}, counts: map[string]int{},
 	}
 	s.running.Go(func() { s.followFeed(ctx) })
 	return s, nil
@@ -128,14 +133,23 @@ func (s *Subscriber) applyChange(change *client.Change) {
 		s.counts["reading"]++
 		labels := change.Labels()
 		s.copied.addReading(labels, change.Time, change.Value)
+		s.labels[formatSeries(labels)] = labels
 		s.shownWrites[s.nameProof(labels, change.Value)] = true
 	case client.ChangeDeletion:
 		s.counts["deletion"]++
 		s.copied.removeRange(formatSeries(change.Labels()), change.Time, change.End)
 	case client.ChangeFloor:
 		s.counts["floor"]++
+		kept, err := parser.NewParser(parser.Options{}).ParseMetricSelectors(change.Keep)
+		s.err = cmp.Or(s.err, err)
 		for series := range s.copied {
-			s.copied.removeRange(series, change.Time, change.End)
+			end := change.OtherEnd
+			if slices.ContainsFunc(kept, func(matchers []*labels.Matcher) bool {
+				return labels.Selector(matchers).Matches(labels.FromMap(s.labels[series]))
+			}) {
+				end = change.End
+			}
+			s.copied.removeRange(series, change.Time, end)
 		}
 	case client.ChangeCursor:
 		s.cursor = change.Cursor

@@ -32,9 +32,11 @@ type Event struct {
 	Timestamps []int64
 	Values     []row.Value
 	// Times is the range of an EventDeletion. StoredTimes is the part of it in which the shard has held data, and may be empty.
-	Times, StoredTimes          row.TimeRange
-	ReadingsFloor, RollupsFloor int64
-	Text                        []byte // The cursor, or the message of an EventError.
+	Times, StoredTimes row.TimeRange
+	// ReadingsFloor holds for every series, and OtherReadingsFloor for those that match none of the selectors Keep.
+	ReadingsFloor, RollupsFloor, OtherReadingsFloor int64
+	Keep                                            []string
+	Text                                            []byte // The cursor, or the message of an EventError.
 }
 
 var errMalformed = errors.New("a page of the change feed is malformed")
@@ -115,6 +117,10 @@ func (d *Decoder) decodeRecord(recordType RecordType, decoder *wire.Decoder) (is
 		d.decodeTimestamps(EventChanged, decoder)
 	case recordFloors:
 		event.Type, event.ReadingsFloor, event.RollupsFloor = EventFloors, int64(decoder.Uvarint()), int64(decoder.Uvarint())
+		event.OtherReadingsFloor, event.Keep = event.ReadingsFloor, nil
+		for decoder.Len() > 0 && decoder.Err() == nil {
+			event.ReadingsFloor, event.Keep = event.RollupsFloor, append(event.Keep, string(decoder.Bytes()))
+		}
 	case recordCursor:
 		event.Type, event.Text = EventCursor, decoder.FixedBytes(decoder.Len())
 	case recordError:

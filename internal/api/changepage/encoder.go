@@ -126,9 +126,9 @@ func (e *Encoder) AppendChanged(name string, starts []int64) {
 	e.appendSeriesRecord(recordChanged, e.payload)
 }
 
-// AppendFloors appends the retention floors.
-func (e *Encoder) AppendFloors(readings, rollups int64) {
-	e.AppendRecord(recordFloors, wire.AppendUvarints(nil, uint64(readings), uint64(rollups)))
+// AppendFloors appends the retention floors, and the selectors of the kept series.
+func (e *Encoder) AppendFloors(readings, rollups int64, keep ...string) {
+	e.AppendRecord(recordFloors, wire.AppendStrings(wire.AppendUvarints(nil, uint64(readings), uint64(rollups)), keep...))
 }
 
 // AppendCursor appends the cursor that resumes the feed after the preceding records.

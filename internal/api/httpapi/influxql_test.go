@@ -13,6 +13,8 @@ import (
 
 type unlimitedRetention struct{}
 
+func (unlimitedRetention) HasKeptSeries() bool { return false }
+
 func (unlimitedRetention) LoadSettings() (store.Floors, store.Directions) {
 	return store.Floors(segment.NoFloors), ""
 }

@@ -14,7 +14,7 @@ var (
 	// credentialParameters carry a token in the form of InfluxDB 1, on any route.
 	credentialParameters = []string{"u", "p"}
 	// listParameters may be repeated.
-	listParameters = []string{"match[]", "directions", "functions", "group_by", "where", "process_id"}
+	listParameters = []string{"match[]", "directions", "keep", "functions", "group_by", "where", "process_id"}
 )
 
 // addNative adds a route of the native API, which refuses all parameters but the named ones. The routes

@@ -18,13 +18,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/juniper-grid/sensorlog/internal/api/influxapi"
 	"github.com/juniper-grid/sensorlog/internal/api/promapi"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
-	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 const (
@@ -47,8 +47,8 @@ var unboundedInstants = map[string]int64{
 // unsupportedQueryParameters count the samples that Prometheus's engine reads. Here the shards reduce most of them first.
 var unsupportedQueryParameters = []string{"stats", "cost", "max_samples_read"}
 
-func registerPrometheusRoutes(routes *routeTable, service *query.Service, loadRetention func() (store.Floors, store.Directions)) {
-	api := prometheusAPI{service: service, engine: promapi.NewEngine(service), loadRetention: loadRetention}
+func registerPrometheusRoutes(routes *routeTable, service *query.Service, retention influxapi.Retention) {
+	api := prometheusAPI{service: service, engine: promapi.NewEngine(service), retention: retention}
 	for path, serve := range map[string]func(*http.Request, *prometheusParameters, *prometheusWriter) error{
 		"query": api.serveInstantQuery, "query_range": api.serveRangeQuery,
 		"series": api.serveSeries, "labels": api.serveLabelNames, "label/{name}/values": api.serveLabelValues,
@@ -97,9 +97,9 @@ func serveConstant(data any) func(*http.Request, *prometheusParameters, *prometh
 }
 
 type prometheusAPI struct {
-	service       *query.Service
-	engine        *promapi.Engine
-	loadRetention func() (store.Floors, store.Directions)
+	service   *query.Service
+	engine    *promapi.Engine
+	retention influxapi.Retention
 }
 
 func (a prometheusAPI) serveInstantQuery(request *http.Request, parameters *prometheusParameters, writer *prometheusWriter) error {
@@ -136,7 +136,8 @@ func (a prometheusAPI) evaluateQuery(ctx context.Context, parameters *prometheus
 	request.Consistency = options.Consistency
 	request.MaxSeries = options.MaxSeries
 	request.AcceptsSourceVector = limit == 0
-	request.Floors, request.Directions = a.loadRetention()
+	request.Floors, request.Directions = a.retention.LoadSettings()
+	request.HasKeptSeries = a.retention.HasKeptSeries()
 	if parameters.err != nil {
 		return parameters.err
 	}

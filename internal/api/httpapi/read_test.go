@@ -18,14 +18,13 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
-	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 func startReadServer(t *testing.T) (*querytest.Cluster, string) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 4, AllowsPeerReads: true})
 	var table routeTable
 	registerReadRoutes(&table, cluster.Services[0], nil, func() int64 { return row.AllTime.Min })
-	registerPrometheusRoutes(&table, cluster.Services[0], func() (store.Floors, store.Directions) { return store.Floors{}, "" })
+	registerPrometheusRoutes(&table, cluster.Services[0], unlimitedRetention{})
 	mux := http.NewServeMux()
 	for _, registered := range table.routes {
 		mux.Handle(registered.pattern, registered.handler)

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -11,21 +12,27 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 )
 
 // deletionCountTimeout bounds how long a confirmed deletion waits for the count of what it removes.
 const deletionCountTimeout = 10 * time.Second
 
 func registerRetentionRoutes(routes *routeTable, service *retention.Service, queries *query.Service) {
-	routes.addNative("GET /api/v1/retention", roleRead, nil, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("GET /api/v1/retention", roleRead, []string{"match[]", "start", "end"}, func(response http.ResponseWriter, request *http.Request) {
+		if err := checkReadingsRetained(request, service, queries); err != nil {
+			writeQueryError(response, err)
+			return
+		}
 		status, err := restrictRetention(request.Context(), service.Describe(request.Context()), queries)
 		writeResult(response, status, err)
 	})
-	routes.addMapChange("POST /api/v1/retention", []string{"readings", "rollups", "directions", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
+	routes.addMapChange("POST /api/v1/retention", []string{"readings", "rollups", "directions", "keep", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters := newReadParameters(request)
 		isConfirmed := parameters.parseConfirmation()
 		change := retention.Change{
 			Readings: parameters.parsePeriod("readings"), Rollups: parameters.parsePeriod("rollups"), Directions: parameters.parseDirections(),
+			Keep: parameters.parseKeep(),
 		}
 		if parameters.err != nil {
 			writeQueryError(response, parameters.err)
@@ -56,6 +63,24 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service, que
 		nonce, err := service.IssueNonce(deletion, previous)
 		writeDeletionResult(response, map[string]string{"nonce": nonce.String()}, err)
 	})
+}
+
+// checkReadingsRetained fails if the request has selectors, and retention has removed readings of their series within its range.
+func checkReadingsRetained(request *http.Request, service *retention.Service, queries *query.Service) error {
+	parameters := newReadParameters(request)
+	if !parameters.form.Has("match[]") && !parameters.form.Has("start") && !parameters.form.Has("end") {
+		return parameters.err
+	}
+	read := parameters.parseRequest()
+	switch {
+	case parameters.err != nil:
+		return parameters.err
+	case read.Range.Min < service.WriteFloor():
+		return fmt.Errorf("%w: retention has removed the readings before %s", query.ErrInvalid, time.Unix(0, service.WriteFloor()).UTC().Format(time.RFC3339))
+	case service.HasKeptSeries():
+		return queries.CheckReadingsRetained(request.Context(), read)
+	}
+	return nil
 }
 
 func writeDeletionResult(response http.ResponseWriter, result any, err error) {
@@ -160,4 +185,21 @@ func (p *readParameters) parseDirections() *store.Directions {
 		p.fail("directions: %v", err)
 	}
 	return &directions
+}
+
+// parseKeep returns nil if the parameter is missing. The sole value "none" keeps no series.
+func (p *readParameters) parseKeep() *[]string {
+	selectors, isPresent := p.form["keep"]
+	switch {
+	case !isPresent:
+		return nil
+	case slices.Equal(selectors, []string{"none"}):
+		return new([]string)
+	case slices.Contains(selectors, "none"):
+		p.fail(`keep is none beside other selectors; for a field of that name, use {__name__="none"}`)
+	}
+	if _, err := keep.ParseSelectors(selectors); err != nil {
+		p.fail("keep: %v", err)
+	}
+	return new(slices.Compact(slices.Sorted(slices.Values(selectors))))
 }

@@ -63,7 +63,12 @@ func restrictRetention(ctx context.Context, status retention.Status, queries *qu
 		return status, nil
 	}
 	directions, err := selectVisibleSelectors(ctx, status.Directions[1:], queries)
+	if err != nil {
+		return retention.Status{}, err
+	}
+	kept, err := selectVisibleSelectors(ctx, status.Keep, queries)
 	return retention.Status{
+		Keep:     kept,
 		Readings: status.Readings, Rollups: status.Rollups, DirectionNames: status.DirectionNames, Applied: status.Applied,
 		Directions: slices.Concat(status.Directions[:1], directions), // The first is the rule by name.
 	}, err

@@ -97,7 +97,7 @@ func (s *Server) buildRoutes() *routeTable {
 	registerWriteRoutes(routes, s.node.Writer)
 	registerReadRoutes(routes, s.node.Queries, s.textCache, s.node.Retention.ReadingsFloor)
 	registerChangesRoutes(routes, &changesHandler{service: s.node.Queries, clusterID: s.node.Writer.Cluster().ID, stopping: s.stopping, access: s.access})
-	registerPrometheusRoutes(routes, s.node.Queries, s.node.Retention.LoadSettings)
+	registerPrometheusRoutes(routes, s.node.Queries, s.node.Retention)
 	registerInfluxQLRoutes(routes, s.node.Queries, s.node.Retention, s.access.checkRequest)
 	routes.add("GET /{$}", rolePublic, console.ServeFile)
 	routes.add("GET /static/", rolePublic, console.ServeFile)

@@ -34,6 +34,7 @@ const (
 type Retention interface {
 	LoadSettings() (store.Floors, store.Directions)
 	ReadingsPeriod() time.Duration
+	HasKeptSeries() bool
 }
 
 // Engine runs InfluxQL queries. It is safe for concurrent use.

@@ -29,6 +29,8 @@ func newFixture(t testing.TB, options querytest.Options) *fixture {
 	return f
 }
 
+func (f *fixture) HasKeptSeries() bool { return false }
+
 func (f *fixture) LoadSettings() (store.Floors, store.Directions) { return f.floors, "" }
 func (*fixture) ReadingsPeriod() time.Duration                    { return 0 }
 

@@ -48,7 +48,7 @@ func (s *selection) pushAggregates(calls []*aggregateCall, times row.TimeRange) 
 	}
 	// The shards cache latest readings, but those do not cover expired ones.
 	isLatest := s.grid.step == 0 && s.filters == nil && !slices.ContainsFunc(pushed, func(call *aggregateCall) bool { return call.function != "last" })
-	if isLatest && aggregate.CheckReadingsRetained(s.loadFloors(), times) == nil {
+	if isLatest && s.isRetained(pushed, times) {
 		if stringFields, err := s.pushLatest(pushed, times, false); err != nil || len(stringFields) == 0 {
 			return remaining, err
 		}
@@ -122,7 +122,7 @@ func (s *selection) pushLatest(calls []*aggregateCall, times row.TimeRange, keep
 
 // alignToRollups widens times to whole rollups where only those are retained, and then adds a warning to the result.
 // A dashboard cannot choose the edges of its range.
-func (s *selection) alignToRollups(times row.TimeRange) row.TimeRange {
+func (s *selection) alignToRollups(calls []*aggregateCall, times row.TimeRange) row.TimeRange {
 	floors, aligned := s.loadFloors(), times
 	if times.Min > floors.Rollups && times.Min < floors.Readings {
 		aligned.Min = segment.LocateBucket(times.Min, segment.TenMinutes).Min
@@ -130,9 +130,10 @@ func (s *selection) alignToRollups(times row.TimeRange) row.TimeRange {
 	if times.Max >= floors.Rollups && times.Max < floors.Readings {
 		aligned.Max = segment.LocateBucket(times.Max, segment.TenMinutes).Max
 	}
-	if aligned != times {
-		s.addWarning("the time range was widened to multiples of 10 minutes, because only rollups are retained at its edge")
+	if aligned == times || s.isRetained(calls, times) {
+		return times
 	}
+	s.addWarning("the time range was widened to multiples of 10 minutes, because only rollups are retained at its edge")
 	return aligned
 }
 
@@ -157,7 +158,7 @@ func (s *selection) computeSummaries(calls []*aggregateCall, times row.TimeRange
 	if s.filters != nil {
 		err = s.summarizeFiltered(table, times)
 	} else {
-		err = s.summarizeOnShards(table, selectors, s.alignToRollups(times))
+		err = s.summarizeOnShards(table, selectors, s.alignToRollups(calls, times))
 	}
 	if err == nil {
 		err = table.finishPoints(calls)

@@ -61,18 +61,43 @@ func (r *rowScan) restrictToGroups(selectors selectorUnion, groups []*group) (se
 // countGroupsPerRead bounds the size of the selectors of restrictToGroups.
 func (s *selection) countGroupsPerRead() int { return max(1, 256/len(s.selectors)) }
 
+// checkRetained fails if only rollups of one of fields are left in a part of times.
+func (s *selection) checkRetained(fields []string, times row.TimeRange) error {
+	err := aggregate.CheckReadingsRetained(s.loadFloors(), times)
+	if err == nil || !s.retention.HasKeptSeries() {
+		return err
+	}
+	if len(fields) == 0 || len(s.selectors) == 0 {
+		return nil
+	}
+	selectors, err := s.selectFields(fields)
+	if err != nil {
+		return err
+	}
+	return s.service.CheckReadingsRetained(s.ctx, s.prepareRead(selectors, times))
+}
+
+// isRetained reports whether the fields of calls are known to have all their readings within times.
+func (s *selection) isRetained(calls []*aggregateCall, times row.TimeRange) bool {
+	var fields []string
+	for _, call := range calls {
+		fields = append(fields, call.field)
+	}
+	return s.checkRetained(fields, times) == nil
+}
+
 // readRetained is readRange, but fails where retention has left only rollups.
 func (r *rowScan) readRetained(times row.TimeRange) error {
 	if r.subqueries != nil {
 		return r.readRange(times)
 	}
-	if err := aggregate.CheckReadingsRetained(r.loadFloors(), times); err != nil {
+	if err := r.checkRetained(r.fields, times); err != nil {
 		return err
 	}
 	if err := r.readRange(times); err != nil {
 		return err
 	}
-	return aggregate.CheckReadingsRetained(r.loadFloors(), times) // The floor may have risen meanwhile.
+	return r.checkRetained(r.fields, times) // The floor may have risen meanwhile.
 }
 
 // readLatest passes on the last reading of each series, and so the last row of each group.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
@@ -125,6 +126,11 @@ func (r *rewriter) loadWindows(ctx context.Context, found leaf, load func(contex
 	reads, isRounded := planRoundedReads(found.windows, r.loader.floors)
 	if reads == nil {
 		return load(ctx, found.windows)
+	}
+	if isRounded && r.loader.hasKeptSeries { // The shards refuse unless the series are kept.
+		if exact, err := load(ctx, found.windows); !errors.Is(err, query.ErrInvalid) {
+			return exact, err
+		}
 	}
 	if isRounded {
 		r.addAnnotation(fmt.Errorf("only rollups are retained before %s, so %w",

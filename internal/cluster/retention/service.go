@@ -89,7 +89,7 @@ func NewService(config Config) *Service {
 	return s
 }
 
-// ReadingsFloor returns the oldest timestamp that may be written. It does not depend on this node's clock.
+// ReadingsFloor returns the oldest timestamp that every series retains. It does not depend on this node's clock.
 func (s *Service) ReadingsFloor() int64 { return s.current.Load().Floors.Readings }
 
 // LoadSettings returns the floors and the declared directions in this node's cluster map.
@@ -117,12 +117,17 @@ var errNotConfirmed = errors.New("the change removes data and is not confirmed")
 type Change struct {
 	Readings, Rollups *Period
 	Directions        *store.Directions
+	Keep              *[]string // Selectors that keep.ParseSelectors accepts.
 }
 
-// Update applies change. Unless isConfirmed, it only describes a change that raises a floor.
+// Update applies change. Unless isConfirmed, it only describes a change that raises a floor or removes a selector of kept series.
 func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (Status, error) {
 	var next settings
 	var now time.Time
+	var removedKeep []string
+	if change.Keep != nil && !s.config.Format.Allows(topology.Format6) {
+		return Status{}, &rpc.RefusalError{Message: "keep needs every node at this release; finish the upgrade first"}
+	}
 	err := s.config.Cluster.ChangeRecord(ctx, "the retention settings", RecordKey, editRecord(func(previous settings) (settings, error) {
 		next = previous
 		next.Readings, next.Rollups = *cmp.Or(change.Readings, &previous.Readings), *cmp.Or(change.Rollups, &previous.Rollups)
@@ -133,13 +138,20 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 			next.Directions = *change.Directions
 			next.HasDirections = true
 		}
+		if change.Keep != nil {
+			next = next.replaceKeep(*change.Keep, time.Now())
+		} else if next.Epoch != previous.Epoch && next.KeepVersion != 0 { // The shards may have a change that a forced recovery has lost.
+			next = next.replaceKeep(next.Keep.listSelectors(), time.Now())
+		}
+		removedKeep = previous.listRemovedKeep(next)
 		if next.Rollups != Forever && (next.Readings == Forever || next.Readings > next.Rollups) {
 			return next, &rpc.RefusalError{Message: fmt.Sprintf(
 				"rollups would be kept for %v and readings for %v; rollups must be kept at least as long", next.Rollups, next.Readings)}
 		}
 		var err error
 		next, now, err = s.computeDueFloors(ctx, next)
-		if err == nil && next.Floors != previous.Floors && !isConfirmed {
+		removesData := next.Floors != previous.Floors || len(removedKeep) > 0 && next.Floors != defaultSettings.Floors
+		if err == nil && removesData && !isConfirmed {
 			err = errNotConfirmed
 		}
 		return next, err
@@ -152,9 +164,14 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	}
 	status := next.describe()
 	if errors.Is(err, errNotConfirmed) {
-		status.Applied = false
+		status.Applied, status.RemovedKeep = false, removedKeep
+		if next.Floors.Readings > next.Floors.Rollups {
+			if status.WithoutRollups, err = s.listKindsWithoutRollups(ctx, next); err != nil {
+				status.Warning = "the list of series without rollups is incomplete: " + err.Error()
+			}
+		}
 		return status, nil
-	} else if err != nil || next.Floors == defaultSettings.Floors && !next.HasDirections {
+	} else if err != nil || next.Floors == defaultSettings.Floors && !next.HasDirections && next.KeepVersion == 0 {
 		return status, err
 	}
 	if err := s.writeSettings(sharding.ListShards(s.config.Cluster.Map().ShardCount), next); err != nil {
@@ -281,7 +298,7 @@ func (s *Service) advanceFloors(ctx context.Context) error {
 	return cmp.Or(err, warning)
 }
 
-// logFloors writes the record's floors and directions to the led shards that lack them.
+// logFloors writes the record's floors and selectors to the led shards that lack them.
 func (s *Service) logFloors(ctx context.Context) error {
 	current := *s.current.Load()
 	lagging, hasOtherDirections := s.findLaggingShards(ctx, current)
@@ -309,7 +326,8 @@ func (s *Service) findLaggingShards(ctx context.Context, current settings) (lagg
 		logged := result.Snapshot.LoggedFloors()
 		isDifferent := current.HasDirections && result.Snapshot.Directions() != current.Directions
 		hasOtherDirections = hasOtherDirections || isDifferent
-		if logged.Readings < floors.Readings || logged.Rollups < floors.Rollups || isDifferent {
+		if logged.Readings < floors.Readings || logged.Rollups < floors.Rollups || isDifferent ||
+			result.Snapshot.KeepDeclaration().Version < current.KeepVersion {
 			lagging = append(lagging, shards[index])
 		}
 		result.Snapshot.Release()
@@ -317,17 +335,22 @@ func (s *Service) findLaggingShards(ctx context.Context, current settings) (lagg
 	return lagging, hasOtherDirections
 }
 
-// writeSettings logs the directions before the floors, so that no reading expires under an earlier declaration.
+// writeSettings logs the directions and the kept series before the floors, so that no reading expires under an earlier declaration.
 func (s *Service) writeSettings(shards []topology.ShardID, current settings) error {
 	if current.HasDirections {
 		if err := s.writeCommand(shards, store.EncodeDirections(current.Directions)); err != nil {
 			return err
 		}
 	}
+	if current.KeepVersion != 0 {
+		if err := s.writeCommand(shards, store.EncodeKeep(current.buildKeepDeclaration())); err != nil {
+			return err
+		}
+	}
 	return s.writeCommand(shards, store.EncodeRetention(current.Floors.Readings, current.Floors.Rollups))
 }
 
-// PrepareShards returns nil once shards have logged the floors and the directions that were committed before the call.
+// PrepareShards returns nil once shards have logged the floors and the selectors that were committed before the call.
 func (s *Service) PrepareShards(shards []topology.ShardID) error {
 	ctx, cancel := context.WithTimeout(context.Background(), writeTimeout)
 	defer cancel()

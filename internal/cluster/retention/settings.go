@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 )
 
 const (
@@ -88,6 +89,9 @@ type settings struct {
 	// Directions applies only if HasDirections is set. Otherwise the shards keep theirs.
 	Directions    store.Directions `json:"directions,omitempty"`
 	HasDirections bool             `json:"has_directions,omitempty"`
+	// Keep selects the kept series. KeepVersion is 0 until it is first set, and then the shards keep theirs.
+	Keep        selectorList `json:"keep,omitempty"`
+	KeepVersion uint64       `json:"keep_version,omitempty"`
 	// Epoch is the metadata group's epoch in which the periods were last set or confirmed. A later one may have lost a change of them.
 	Epoch uint32 `json:"epoch,omitempty"`
 }
@@ -95,8 +99,11 @@ type settings struct {
 var defaultSettings = settings{Version: recordVersion, Floors: store.Floors(segment.NoFloors)}
 
 // EncodeRestoredSettings returns the record of a restored cluster, which keeps everything from floors on.
-func EncodeRestoredSettings(floors store.Floors, directions store.Directions) string {
-	return settings{Version: recordVersion, Floors: floors, Directions: directions, HasDirections: directions != ""}.encode()
+func EncodeRestoredSettings(floors store.Floors, directions store.Directions, kept keep.Declaration) string {
+	return settings{
+		Version: recordVersion, Floors: floors, Directions: directions, HasDirections: directions != "",
+		Keep: newSelectorList(kept.Selectors), KeepVersion: kept.Version,
+	}.encode()
 }
 
 func (s settings) encode() string {
@@ -166,6 +173,12 @@ type Status struct {
 	Directions []string `json:"directions"`
 	// DirectionNames is the first element of Directions, for the console.
 	DirectionNames store.NameRule `json:"direction_names"`
+	// Keep selects the series whose readings follow the rollups floor.
+	Keep []string `json:"keep,omitempty"`
+	// RemovedKeep lists the selectors that an unconfirmed change removes. WithoutRollups has a selector for each kind
+	// of series of which it leaves nothing below the readings floor.
+	RemovedKeep    []string `json:"removed_keep,omitempty"`
+	WithoutRollups []string `json:"without_rollups,omitempty"`
 	// Applied is false for a change that removes data and was not confirmed.
 	Applied bool   `json:"applied"`
 	Warning string `json:"warning,omitempty"`
@@ -175,6 +188,7 @@ func (s settings) describe() Status {
 	return Status{
 		Readings: describePolicy(s.Readings, s.Floors.Readings), Rollups: describePolicy(s.Rollups, s.Floors.Rollups),
 		Directions: append([]string{store.DefaultDirections}, s.Directions.ListSelectors()...), DirectionNames: store.DirectionNames, Applied: true,
+		Keep: s.Keep.listSelectors(),
 	}
 }
 

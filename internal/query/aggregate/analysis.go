@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
 // MaxConditions bounds Analysis.Conditions, each of which reads a series with its own buffers.
@@ -72,19 +73,19 @@ func (e *Evaluator) analyzeSource(selection catalog.Selection) error {
 	}
 	needed := times
 	if len(aggregation.Conditions) > 0 || aggregation.HasBins() {
-		needed = e.joiner.addLookback(times)
+		needed = e.joiner.AddLookback(times)
 	}
 	var err error
 	if e.bins != nil && e.bins.usesRollups() {
-		err = e.checkStepRetained()
+		needed, err = segment.NoTime, e.checkStepRetained()
 	} else {
-		err = CheckReadingsRetained(e.snapshot.Floors(), needed)
+		err = CheckReadingsRetained(e.floors, needed)
 	}
 	if aggregation.EndField != "" { // An event may have begun at any time before the range.
 		times.Min = row.AllTime.Min
 	}
 	if err == nil {
-		err = e.joiner.SetSource(selection.Source, times)
+		err = e.joiner.SetSource(selection.Source, times, e.floors, needed)
 	}
 	for index := 0; index < len(selection.Fields) && err == nil; index++ {
 		series := catalog.Selection{Source: selection.Source, Fields: selection.Fields[index : index+1]}

@@ -81,7 +81,7 @@ func (e *Evaluator) visitFinestRecords(times row.TimeRange, omitted rollup.Field
 			return visitReadings(e.field, timestamps, values, 0, values.Len())
 		})
 	}
-	floors := e.snapshot.Floors()
+	floors := e.floors
 	expired := segment.Intersect(times, segment.Intersect(segment.From(floors.Rollups), segment.Before(floors.Readings)))
 	if expired.Min <= expired.Max {
 		scanner := store.Scanner{

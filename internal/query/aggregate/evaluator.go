@@ -61,6 +61,7 @@ type Evaluator struct {
 	reader       *store.Reader
 	nestedReader *store.Reader // For reads within a call of reader. Nil until first used.
 	source       row.SourceID
+	floors       store.Floors // Those of the series being read.
 
 	// The current series. The last of buckets is still open, and covers bounds.
 	field               row.FieldIndex
@@ -108,7 +109,7 @@ func NewEvaluator(plan *Plan, output Output) *Evaluator {
 
 // SetShard makes the following calls read snapshot through reader.
 func (e *Evaluator) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
-	e.snapshot = snapshot
+	e.snapshot, e.floors = snapshot, snapshot.Floors()
 	e.catalog = snapshot.Catalog()
 	e.reader = reader
 	e.nestedReader = nil
@@ -127,7 +128,18 @@ func (e *Evaluator) SetRepeatsLatest(isRepeated bool) { e.repeatsLatest = isRepe
 // EvaluateSource outputs the selected series of one source.
 func (e *Evaluator) EvaluateSource(selection catalog.Selection) error {
 	e.beginSource(selection.Source)
-	var err error
+	for {
+		var part catalog.Selection
+		part, selection, e.floors = e.snapshot.CutByFloors(selection)
+		if err := e.evaluateSeries(part); err != nil || len(selection.Fields) == 0 {
+			e.floors = e.snapshot.Floors()
+			return err
+		}
+	}
+}
+
+// evaluateSeries outputs series of the current source that have the floors e.floors.
+func (e *Evaluator) evaluateSeries(selection catalog.Selection) (err error) {
 	if e.windower != nil {
 		err = e.windower.readSource(selection)
 	} else {
@@ -219,7 +231,7 @@ func (e *Evaluator) checkStepRetained() error {
 }
 
 func (e *Evaluator) checkReadingsRetained() error {
-	return CheckReadingsRetained(e.snapshot.Floors(), e.plan.Range)
+	return CheckReadingsRetained(e.floors, e.plan.Range)
 }
 
 // CheckReadingsRetained refuses a query that needs readings within times where only rollups are left.
@@ -258,7 +270,7 @@ func (e *Evaluator) openBucket(timestamp int64) (*Bucket, error) {
 		}
 		e.bounds = e.locator.locate(timestamp)
 		if e.locator.Calendar != CalendarNone && e.splitsRollup(e.bounds) {
-			return nil, e.snapshot.Floors().ReportSplitRollup()
+			return nil, e.floors.ReportSplitRollup()
 		}
 		return e.appendBucket(e.labelBucket(e.bounds)), nil
 	}
@@ -278,7 +290,7 @@ func (e *Evaluator) labelBucket(bounds row.TimeRange) int64 {
 
 // splitsRollup reports whether an edge of bucket lies within the range, and within a rollup that has replaced its readings.
 func (e *Evaluator) splitsRollup(bucket row.TimeRange) bool {
-	floors := e.snapshot.Floors()
+	floors := e.floors
 	return bucket.Min < floors.Readings && (bucket.Min > max(floors.Rollups, e.plan.Range.Min) && bucket.Min%segment.TenMinutes != 0 ||
 		bucket.Max < min(floors.Readings, e.plan.Range.Max) && (bucket.Max+1)%segment.TenMinutes != 0)
 }

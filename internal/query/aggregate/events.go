@@ -34,6 +34,9 @@ func (c *stateCounter) collectEvents(series catalog.Selection, times row.TimeRan
 		aggregation.Scope.ContainsSeries(c.catalog.SourceKey(series.Source), aggregation.EndField) {
 		ends.Fields = []row.FieldIndex{field}
 	}
+	if err := c.joiner.checkRetained(ends); err != nil {
+		return err
+	}
 	cursor := c.joiner.openCursor(0, c.parseEnds, func(reader *store.Reader, visit ChunkVisitor) error { return readChunks(reader, ends, times, visit) })
 	defer c.joiner.closeCursor(cursor)
 	key := eventKey{owner: string(c.catalog.SourceKey(series.Source)), field: c.catalog.FieldName(series.Source, c.field), groupName: string(c.groupName)}

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,9 +24,13 @@ type Joiner struct {
 	meter       Meter
 	memory      peakReservation
 
-	catalog *catalog.Catalog
-	reader  *store.Reader
-	source  row.SourceID
+	catalog  *catalog.Catalog
+	reader   *store.Reader
+	source   row.SourceID
+	snapshot *store.Snapshot
+	// floors are those of the series being read, and neededTimes is where other sensors must have their readings.
+	floors      store.Floors
+	neededTimes row.TimeRange
 	// conditionSeries has the series of each condition for source. One without fields means that there is none.
 	conditionSeries []catalog.Selection
 
@@ -50,11 +55,14 @@ func NewJoiner(aggregation *Aggregation, meter Meter) *Joiner {
 
 // SetShard makes the following calls read snapshot, through siblings of reader.
 func (j *Joiner) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
+	j.snapshot = snapshot
 	j.catalog, j.reader, j.readers, j.idleReaders = snapshot.Catalog(), reader, nil, nil
 }
 
 // SetSource finds the series that the conditions mean for the readings of source within times.
-func (j *Joiner) SetSource(source row.SourceID, times row.TimeRange) error {
+// The following calls read series with the given floors, and refuse a sensor that has lost more readings within neededTimes.
+func (j *Joiner) SetSource(source row.SourceID, times row.TimeRange, floors store.Floors, neededTimes row.TimeRange) error {
+	j.floors, j.neededTimes = floors, neededTimes
 	j.source, j.conditionSeries = source, j.conditionSeries[:0]
 	for index := range j.aggregation.Conditions {
 		series, err := j.findSeries(j.aggregation.Conditions[index].Sensor, times)
@@ -66,7 +74,22 @@ func (j *Joiner) SetSource(source row.SourceID, times row.TimeRange) error {
 	return nil
 }
 
-func (j *Joiner) addLookback(times row.TimeRange) row.TimeRange {
+// checkRetained refuses sensors whose readings have expired where those of the series being read are kept.
+func (j *Joiner) checkRetained(sensors ...catalog.Selection) error {
+	for _, sensor := range sensors {
+		floors := j.snapshot.FindFloors(sensor)
+		if len(sensor.Fields) == 0 || floors.Readings <= j.floors.Readings || j.neededTimes.Min > j.neededTimes.Max || j.neededTimes.Max < j.floors.Readings {
+			continue
+		}
+		if err := CheckReadingsRetained(floors, j.neededTimes); err != nil {
+			return fmt.Errorf("%w, because %s is not kept there", err, formatSeries(j.catalog, sensor))
+		}
+	}
+	return nil
+}
+
+// AddLookback widens times to the readings of other sensors that hold within it.
+func (j *Joiner) AddLookback(times row.TimeRange) row.TimeRange {
 	return row.TimeRange{Min: AddClamped(times.Min, -int64(j.aggregation.MaxGap)), Max: times.Max}
 }
 
@@ -84,7 +107,7 @@ func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange) (found catalog.S
 		found = catalog.Selection{Source: j.source, Fields: []row.FieldIndex{field}}
 	}
 	if len(turbine) == 0 { // Only its own fields are certain to be on its shard.
-		return found, nil
+		return found, j.checkRetained(found)
 	}
 	matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, j.aggregation.ShardKey, string(turbine)))
 	var candidates [distanceCount][]catalog.Selection
@@ -97,11 +120,12 @@ func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange) (found catalog.S
 		return true
 	})
 	if err != nil || candidateCount <= 1 {
-		return found, err
+		return found, cmp.Or(err, j.checkRetained(found))
 	}
 	found = catalog.Selection{}
 	for distance := 0; distance < distanceCount && found.Fields == nil && err == nil; distance++ {
-		found, err = j.selectOnlyReported(candidates[distance], j.addLookback(times))
+		found, err = j.selectOnlyReported(candidates[distance], j.AddLookback(times))
+		err = cmp.Or(err, j.checkRetained(candidates[distance]...))
 	}
 	if err != nil {
 		return found, err
@@ -192,7 +216,7 @@ func (j *Joiner) openCursor(maxGap uint64, convert chunkConverter, read func(*st
 // openSensor is openCursor for the readings of series that hold within times. series may be without fields.
 func (j *Joiner) openSensor(series catalog.Selection, times row.TimeRange, convert chunkConverter) *sensorCursor {
 	return j.openCursor(uint64(j.aggregation.MaxGap), convert, func(reader *store.Reader, visit ChunkVisitor) error {
-		return readChunks(reader, series, j.addLookback(times), visit)
+		return readChunks(reader, series, j.AddLookback(times), visit)
 	})
 }
 

@@ -80,7 +80,7 @@ func (w *windower) addRecords(field row.FieldIndex, records []rollup.Record) (co
 // splitAtEdge adds a summary whose first reading is on an edge, if that is exact: it begins a bucket, but it ends a window.
 // Only the archives of earlier releases need this. Rollup files keep such a reading apart.
 func (w *windower) splitAtEdge(current *pane, summary *rollup.Summary) bool {
-	isAligned := w.isAligned || summary.FirstTimestamp < w.snapshot.Floors().Readings // No other edge is accepted below the floor.
+	isAligned := w.isAligned || summary.FirstTimestamp < w.floors.Readings // No other edge is accepted below the floor.
 	if !isAligned || summary.FirstTimestamp <= current.lastTimestamp-nanosecondsPerMillisecond {
 		return false
 	}
@@ -248,7 +248,7 @@ func (w *windower) emitWindow(end int64, window *pane, panes []pane, low int) (e
 			break
 		}
 		switch times := convertWindow(end-w.plan.windows.Length, end); {
-		case times.Min < w.snapshot.Floors().Readings && window.span.mayOverflow():
+		case times.Min < w.floors.Readings && window.span.mayOverflow():
 		case window.span.mayOverflow():
 			var total rollup.CompensatedSum
 			total, err = w.sumReadings(times, divisor)

@@ -35,7 +35,7 @@ var refusalMessages = map[refusal]string{
 
 // scanEach computes the buckets of a query with circular means or time-weighted functions.
 func (e *Evaluator) scanEach(selection catalog.Selection) error {
-	floors := e.snapshot.Floors()
+	floors := e.floors
 	times := e.plan.Range
 	if times.Min < floors.Readings && e.hasEdgesOfWindows() { // checkRecord refuses a record that such an edge would split.
 		times = segment.Widen(times, segment.TenMinutes)
@@ -62,7 +62,7 @@ func (e *Evaluator) scanEach(selection catalog.Selection) error {
 func (e *Evaluator) hasEdgesOfWindows() bool {
 	bucketing, times := e.locator.Bucketing, e.plan.Range
 	return e.plan.statistics&StatisticIntegral == 0 && isWindowEdge(times.Min) &&
-		(times.Max >= e.snapshot.Floors().Readings || isWindowEdge(times.Max+1)) &&
+		(times.Max >= e.floors.Readings || isWindowEdge(times.Max+1)) &&
 		(bucketing == Bucketing{} || bucketing.Step%segment.TenMinutes == 0 && isWindowEdge(bucketing.Offset))
 }
 

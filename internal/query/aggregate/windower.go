@@ -80,11 +80,11 @@ func (w *windower) readSource(selection catalog.Selection) (err error) {
 		err = w.reader.Latest(selection, times, w.addLatest)
 	case w.scanner.VisitRecords == nil:
 		err = w.reader.Scan(selection, times, &w.scanner)
-	case w.isAligned && (windows.Count > 1 || times.Min < w.snapshot.Floors().Readings):
+	case w.isAligned && (windows.Count > 1 || times.Min < w.floors.Readings):
 		// Windows are one millisecond later than buckets, so the last window takes a part of one more bucket.
 		times = row.TimeRange{Min: times.Min - nanosecondsPerMillisecond, Max: times.Max - nanosecondsPerMillisecond + segment.TenMinutes}
 		err = w.reader.Scan(selection, times, &w.scanner)
-	case windows.Count == 1 && times.Min < w.snapshot.Floors().Readings && isWindowEdge(times.Min):
+	case windows.Count == 1 && times.Min < w.floors.Readings && isWindowEdge(times.Min):
 		times.Min -= nanosecondsPerMillisecond // A scan takes whole buckets there, and the panes leave out this millisecond.
 		err = w.reader.Scan(selection, times, &w.scanner)
 	case windows.Count == 1:

@@ -35,7 +35,11 @@ func (f *readingFilter) ReserveMemory(sizeBytes int) error { return f.memory.Gro
 
 func (f *readingFilter) copySource(selection catalog.Selection) error {
 	f.beginSource(selection.Source)
-	err := f.joiner.SetSource(selection.Source, f.plan.Range)
+	floors := f.snapshot.FindFloors(selection)
+	for index := range selection.Fields { // The series that reaches back furthest decides which sensors are needed.
+		floors.Readings = min(floors.Readings, f.findFloors(selection.Source, selection.Fields[index]).Readings)
+	}
+	err := f.joiner.SetSource(selection.Source, f.plan.Range, floors, f.joiner.AddLookback(f.plan.Range))
 	for index := 0; index < len(selection.Fields) && err == nil; index++ {
 		f.selectField(selection.Fields[index])
 		series := catalog.Selection{Source: selection.Source, Fields: selection.Fields[index : index+1]}

@@ -64,7 +64,7 @@ func (s *changeSender) sendChanges(task *shardTask) (err error) {
 	if err != nil {
 		return err
 	}
-	report.Position = s.position
+	report.Position, report.Keep = s.position, s.snapshot.KeepDeclaration().Selectors
 	s.report = report.Append(s.report[:0])
 	s.output.AppendRecord(changepage.RecordPosition, s.report)
 	return s.finishRecord(1)

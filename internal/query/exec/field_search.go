@@ -7,6 +7,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // readingVisitor receives one reading of a field.
@@ -42,7 +43,22 @@ func (s *fieldSearch) findRetained(selection catalog.Selection, times row.TimeRa
 
 // findExpired visits the last numeric reading that the rollups below the readings floor record. It widens times to whole rollups.
 func (s *fieldSearch) findExpired(selection catalog.Selection, times row.TimeRange, visit readingVisitor) error {
-	floors := s.snapshot.Floors()
+	for len(selection.Fields) > 0 {
+		part, rest, floors := s.snapshot.CutByFloors(selection)
+		if err := s.findExpiredBelow(floors, part, times, visit); err != nil {
+			return err
+		}
+		selection = rest
+	}
+	return nil
+}
+
+func (w *worker) findFloors(source row.SourceID, field row.FieldIndex) store.Floors {
+	return w.snapshot.FindFloors(catalog.Selection{Source: source, Fields: []row.FieldIndex{field}})
+}
+
+// findExpiredBelow is findExpired for series that have the given floors.
+func (s *fieldSearch) findExpiredBelow(floors store.Floors, selection catalog.Selection, times row.TimeRange, visit readingVisitor) error {
 	if times.Min >= floors.Readings || times.Max < floors.Rollups || floors.Readings == floors.Rollups {
 		return nil
 	}

@@ -23,7 +23,7 @@ func (w *worker) copyReadings(selection catalog.Selection) error {
 
 // listGaps sends each gap as a reading whose timestamp is its start and whose value is its end.
 func (w *worker) listGaps(selection catalog.Selection) error {
-	if err := aggregate.CheckReadingsRetained(w.snapshot.Floors(), w.plan.Range); err != nil {
+	if err := aggregate.CheckReadingsRetained(w.snapshot.FindFloors(selection), w.plan.Range); err != nil {
 		return err
 	}
 	// A series whose readings are all deleted has no gaps, but one whose readings have expired does.

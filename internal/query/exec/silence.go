@@ -75,7 +75,7 @@ func (s *silenceSearch) addIfSilent(field row.FieldIndex, timestamp int64, readi
 
 // findExpiredExactly is findExpired within times. It refuses an end that splits a rollup.
 func (s *silenceSearch) findExpiredExactly(selection catalog.Selection, times row.TimeRange, visit readingVisitor) error {
-	if err := s.snapshot.Floors().CheckAggregate(row.TimeRange{Min: segment.LocateBucket(times.Max, segment.TenMinutes).Min, Max: times.Max}); err != nil {
+	if err := s.snapshot.FindFloors(selection).CheckAggregate(row.TimeRange{Min: segment.LocateBucket(times.Max, segment.TenMinutes).Min, Max: times.Max}); err != nil {
 		return err
 	}
 	return s.findExpired(selection, times, func(field row.FieldIndex, timestamp int64, reading row.Value) error {
@@ -121,7 +121,7 @@ func (s *silenceSearch) collectTraces() (map[row.FieldIndex]fieldTraces, error) 
 
 // decideMissingFields handles the fields that have neither a reading nor a rollup within the range.
 func (s *silenceSearch) decideMissingFields() error {
-	times, floors := s.plan.Range, s.snapshot.Floors()
+	times := s.plan.Range
 	if len(s.missing.Fields) == 0 || times.Min > times.Max {
 		return nil
 	}
@@ -134,7 +134,7 @@ func (s *silenceSearch) decideMissingFields() error {
 		return err
 	}
 	for _, field := range fields {
-		trace := traces[field]
+		trace, floors := traces[field], s.findFloors(s.missing.Source, field)
 		// Numbers expire without a trace below the rollups floor, and strings below the readings floor.
 		tracelessFloor := floors.Readings
 		if trace.hasNumbers {
@@ -157,7 +157,7 @@ func (s *silenceSearch) decideMissingFields() error {
 
 func (s *silenceSearch) refuseUndecidableField(field row.FieldIndex) error {
 	series := pages.Series{Key: s.catalog.SourceKey(s.missing.Source), Name: []byte(s.catalog.FieldName(s.missing.Source, field))}
-	floor := time.Unix(0, s.snapshot.Floors().Readings).UTC().Format(time.RFC3339)
+	floor := time.Unix(0, s.findFloors(s.missing.Source, field).Readings).UTC().Format(time.RFC3339)
 	return fmt.Errorf("%w before %s, so it is unknown whether %s was silent: use a start from that time on, a shorter silent_for without an end, or a selector without that series",
 		store.ErrSplitsRollup, floor, series.Labels())
 }

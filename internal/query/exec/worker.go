@@ -292,9 +292,9 @@ func (w *worker) processSources(task *shardTask) (err error) {
 func (w *worker) processSource(selection catalog.Selection) (err error) {
 	w.beginSource(selection.Source)
 	// A PromQL expression would take expired readings for missing ones.
-	if w.plan.Operation <= plan.OperationLatest && w.plan.IsPromQL() {
-		if err = aggregate.CheckReadingsRetained(w.snapshot.Floors(), w.plan.Range); err != nil {
-			return err
+	if w.plan.Operation <= plan.OperationLatest && w.plan.IsPromQL() || w.plan.ChecksRetention {
+		if err = aggregate.CheckReadingsRetained(w.snapshot.FindFloors(selection), w.plan.Range); err != nil || w.plan.ChecksRetention {
+			return cmp.Or(err, w.charge(seriesCost))
 		}
 	}
 	switch w.plan.Operation {

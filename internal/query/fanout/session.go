@@ -57,6 +57,11 @@ func (d *Dispatcher) OpenSession(ctx context.Context) (context.Context, *Session
 	return context.WithValue(ctx, sessionKey{}, session), session
 }
 
+// LeaveSession returns a context whose reads belong to no session.
+func LeaveSession(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sessionKey{}, nil)
+}
+
 // HoldSnapshots allows any number of reads. It has no effect after a read, unless DiscardRead has followed that.
 func (s *Session) HoldSnapshots() {
 	if s.id != 0 || s.readCount > 0 {

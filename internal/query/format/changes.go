@@ -76,6 +76,9 @@ func (p *ChangePrinter) printEvent(event *changepage.Event) error {
 	case changepage.EventFloors:
 		text = p.appendBound(append(text, `,"readings":`...), event.ReadingsFloor)
 		text = p.appendBound(append(text, `,"rollups":`...), event.RollupsFloor)
+		if len(event.Keep) > 0 {
+			text = appendSelectorList(append(p.appendBound(append(text, `,"other_readings":`...), event.OtherReadingsFloor), `,"keep":`...), event.Keep)
+		}
 	case changepage.EventCursor:
 		text = AppendJSONString(append(text, `,"cursor":`...), event.Text)
 	case changepage.EventError:
@@ -129,4 +132,13 @@ func appendJSONValue(dst []byte, value *row.Value) []byte {
 		return AppendJSONString(dst, value.Text)
 	}
 	return appendJSONCell(dst, value.Kind, value.Bits, nil, 0)
+}
+
+// appendSelectorList appends a JSON array of selectors, which must not be empty.
+func appendSelectorList(text []byte, selectors []string) []byte {
+	text = append(text, '[')
+	for _, selector := range selectors {
+		text = append(AppendJSONString(text, []byte(selector)), ',')
+	}
+	return append(text[:len(text)-1], ']')
 }

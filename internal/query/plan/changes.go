@@ -144,12 +144,13 @@ type FeedReport struct {
 	Position       FeedPosition
 	Floors         segment.Floors
 	DirectoryEpoch sharding.DirectoryEpoch
+	Keep           []string // The selectors of the kept series.
 }
 
 // Append appends the encoding of r.
 func (r *FeedReport) Append(dst []byte) []byte {
 	dst = wire.AppendUvarints(dst, uint64(r.Shard), uint64(r.DirectoryEpoch), uint64(r.Floors.Readings), uint64(r.Floors.Rollups))
-	return r.Position.Append(dst, &FeedPosition{})
+	return wire.AppendStrings(r.Position.Append(dst, &FeedPosition{}), r.Keep...)
 }
 
 // DecodeFeedReport reverses FeedReport.Append.
@@ -158,5 +159,8 @@ func DecodeFeedReport(encoded []byte) (FeedReport, error) {
 	report := FeedReport{Shard: topology.ShardID(decoder.Uvarint()), DirectoryEpoch: sharding.DirectoryEpoch(decoder.Uvarint())}
 	report.Floors = segment.Floors{Readings: int64(decoder.Uvarint()), Rollups: int64(decoder.Uvarint())}
 	report.Position = DecodeFeedPosition(&decoder, &FeedPosition{})
+	for decoder.Len() > 0 && decoder.Err() == nil {
+		report.Keep = append(report.Keep, string(decoder.Bytes()))
+	}
 	return report, decoder.Err()
 }

@@ -67,6 +67,9 @@ func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
 	if p.Operation == OperationChanges {
 		dst = appendFeedRound(dst, p.Feed, assigned.Shards)
 	}
+	if p.ChecksRetention {
+		dst = wire.AppendBool(dst, true)
+	}
 	return dst
 }
 
@@ -131,6 +134,9 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	}
 	if p.Operation == OperationChanges {
 		p.Feed = decodeFeedRound(&decoder, assigned.Shards)
+	}
+	if p.Operation == OperationSeries && decoder.Len() > 0 {
+		p.ChecksRetention = decoder.Bool()
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, Assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

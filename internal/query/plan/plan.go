@@ -46,6 +46,8 @@ type Plan struct {
 	Windows      aggregate.Windows // OperationWindows.
 	LabelName    string            // OperationLabelValues.
 	Feed         *FeedRound        // OperationChanges.
+	// ChecksRetention makes OperationSeries send nothing, and fail if readings of a series have expired within the range.
+	ChecksRetention bool
 	// Now is the coordinator's clock, for the operations that depend on it, and otherwise 0.
 	Now int64
 	// PacksPages is set for a coordinator on another node.

@@ -200,6 +200,14 @@ func (h *proposalHandler) answerDuplicate(g *group, p *proposal, index topology.
 
 // answerAppliedBatch confirms p, whose batch ID has been applied. recordedOmissions lists those of p that the store has too.
 func (h *proposalHandler) answerAppliedBatch(g *group, p *proposal, recordedOmissions []int) {
+	if g.hasKeptRows(p) {
+		h.lookUpKeptRows(g, *p, recordedOmissions)
+		return
+	}
+	h.confirmAppliedBatch(g, p, recordedOmissions)
+}
+
+func (h *proposalHandler) confirmAppliedBatch(g *group, p *proposal, recordedOmissions []int) {
 	header, _, _ := row.ParseBatch(p.data[RequestIDBytes:]) // handleBatch has checked it.
 	if len(recordedOmissions) == p.countOmissions() {
 		h.answerDuplicate(g, p, 0)
@@ -251,6 +259,10 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 	header, rows, err := row.ParseCheckedBatch(command)
 	if err == nil && p.Scope != "" && header.IsLookup && !header.HasID {
 		h.answerScopeCheck(g, p, header, rows)
+		return
+	}
+	if g.awaitsKeepChange(rows) {
+		h.answer(g, p, frame.NotReady, []byte("old readings are waiting for a change of the retention"))
 		return
 	}
 	// Retention comes first, so that the retry of a trimmed batch is told of its expired rows again.
@@ -331,7 +343,7 @@ func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey)
 	isPending, hasOmissions := false, p.countOmissions() > 0
 	for i := range g.waiters {
 		if w := &g.waiters[i]; w.hasKey && w.key.ID == key.ID {
-			if w.key.Content == key.Content && !w.isPartial && !hasOmissions {
+			if w.key.Content == key.Content && !w.isPartial && !hasOmissions && !g.hasKeptRows(p) {
 				h.answerDuplicate(g, p, w.index)
 				return true
 			}
@@ -444,6 +456,7 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 	epoch, _ := store.ParseEpoch(p.data[RequestIDBytes:])
 	g.proposedDirectoryEpoch = max(g.proposedDirectoryEpoch, sharding.DirectoryEpochOf(epoch))
 	index := g.core.Propose(consensus.EntryCommand, p.data)
+	g.trackKeepChange(p.data[RequestIDBytes:], index)
 	h.seriesMemory.reservedBytes += p.reservedBytes
 	g.reservedSeriesCount += p.reservedSeriesCount
 	g.waiters = append(g.waiters, waiter{

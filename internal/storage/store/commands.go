@@ -94,7 +94,7 @@ func (s *Store) applyMaintenance(index topology.LogIndex, command []byte) {
 	case commandListing:
 		s.applyListing(index, command)
 	case commandKeep:
-		s.applyKeep(&arguments)
+		s.applyKeep(index, &arguments)
 	case commandDirections:
 		s.applyDirections(Directions(command[2:]))
 	}

@@ -1,14 +1,13 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 	"iter"
 	"math"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
-	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
@@ -31,7 +30,7 @@ func EncodeKeep(declared keep.Declaration) []byte {
 // IsKeep reports whether command has the type that EncodeKeep returns.
 func IsKeep(command []byte) bool { return len(command) > 0 && command[0] == commandKeep }
 
-func (s *Store) applyKeep(arguments *segment.Parser) {
+func (s *Store) applyKeep(index topology.LogIndex, arguments *segment.Parser) {
 	declared := keep.Declaration{Version: arguments.Uvarint()}
 	for range arguments.Count() {
 		declared.Selectors = append(declared.Selectors, string(arguments.Bytes()))
@@ -42,7 +41,7 @@ func (s *Store) applyKeep(arguments *segment.Parser) {
 	s.mutex.Lock()
 	previous, floors := s.keep, s.floors
 	s.mutex.Unlock()
-	next := previous.Replace(declared, floors, s.catalog.Load())
+	next := previous.Replace(declared, index, floors, s.catalog.Load())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if next != previous {
@@ -116,61 +115,6 @@ func HasRowsBelow(rows []byte, floor int64) bool {
 		}
 	}
 	return false
-}
-
-// FindUnstoredRows returns the ordinals of the rows below the readings floor of which a series has no reading at their timestamp.
-// The first attempt of a batch may have refused them as expired, before their series were kept. It does I/O.
-func (s *Store) FindUnstoredRows(ctx context.Context, rows []byte) (ordinals []int, err error) {
-	snapshot := s.Snapshot()
-	defer snapshot.Release()
-	timestampsByID, ordinalsByID := map[series.ID][]int64{}, map[series.ID][]int{}
-	for ordinal := 0; len(rows) > 0; ordinal++ {
-		var encoded row.Row
-		if encoded, rows = row.NextRow(rows); encoded.Timestamp() >= snapshot.floors.Readings {
-			continue
-		}
-		for subject := range iterateRowSeries(snapshot.Catalog(), encoded) {
-			timestampsByID[subject.ID] = append(timestampsByID[subject.ID], encoded.Timestamp())
-			ordinalsByID[subject.ID] = append(ordinalsByID[subject.ID], ordinal)
-		}
-	}
-	tombstones, err := snapshot.listTombstones(0)
-	if err != nil {
-		return nil, err
-	}
-	reader := snapshot.NewReader()
-	reader.SetObjectAccess(ObjectAccess{Context: ctx})
-	for id, timestamps := range timestampsByID {
-		isStored := make(map[int64]bool, len(timestamps))
-		for _, timestamp := range timestamps {
-			isStored[timestamp] = false
-			for _, tombstone := range tombstones { // A retry must not ask for deleted readings again.
-				isStored[timestamp] = isStored[timestamp] || tombstone.Times.Contains(timestamp) && id != keep.UndefinedID && tombstone.HasSeries(id.Source(), id.Field())
-			}
-		}
-		if id != keep.UndefinedID {
-			selection := catalog.Selection{Source: id.Source(), Fields: []row.FieldIndex{id.Field()}}
-			times := row.TimeRange{Min: slices.Min(timestamps), Max: slices.Max(timestamps)}
-			err := reader.Read(selection, times, func(_ row.FieldIndex, stored []int64, _ *codec.Column) error {
-				for _, timestamp := range stored {
-					if _, isRequested := isStored[timestamp]; isRequested {
-						isStored[timestamp] = true
-					}
-				}
-				return nil
-			})
-			if err != nil {
-				return nil, err
-			}
-		}
-		for index, timestamp := range timestamps {
-			if !isStored[timestamp] {
-				ordinals = append(ordinals, ordinalsByID[id][index])
-			}
-		}
-	}
-	slices.Sort(ordinals)
-	return slices.Compact(ordinals), nil
 }
 
 // KeepDeclaration returns the selectors of the kept series.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
@@ -49,6 +50,7 @@ func ParseSelectors(selectors []string) (*scope.Scope, error) {
 type rule struct {
 	selector string
 	matcher  *scope.Scope
+	index    topology.LogIndex // The entry that added the selector.
 	// end is the readings floor at which the selector was removed, or isDeclared.
 	end int64
 	// starts ascend by floor, and list the series that may have lost readings before the selector was added.
@@ -133,6 +135,17 @@ func (r *Rules) FindFloor(floors segment.Floors, subject Series) int64 {
 	return floor
 }
 
+// FindIndex returns the first log index at which a declared selector of a series was added, or the greatest possible one.
+func (r *Rules) FindIndex(subject Series) topology.LogIndex {
+	first := topology.LogIndex(math.MaxUint64)
+	for index := 0; r != nil && index < len(r.rules); index++ {
+		if current := &r.rules[index]; current.end == isDeclared && current.matcher.ContainsSeries(subject.SourceKey, subject.FieldName) {
+			first = min(first, current.index)
+		}
+	}
+	return first
+}
+
 // AppendStoredTimes adds the times between the floors at which segments retain a series' readings to the empty dst.
 // Its rollup files may be outdated there. The times below FindFloor are those of removed selectors, and are read as rollups only.
 func (r *Rules) AppendStoredTimes(dst segment.TimeSet, floors segment.Floors, subject Series) segment.TimeSet {
@@ -145,9 +158,9 @@ func (r *Rules) AppendStoredTimes(dst segment.TimeSet, floors segment.Floors, su
 	return dst
 }
 
-// Replace returns the rules after a shard with the catalog names and the given floors has applied declared.
+// Replace returns the rules after a shard with the catalog names and the given floors has applied declared at logIndex.
 // It returns r if that is outdated or has an invalid selector.
-func (r *Rules) Replace(declared Declaration, floors segment.Floors, names *catalog.Catalog) *Rules {
+func (r *Rules) Replace(declared Declaration, logIndex topology.LogIndex, floors segment.Floors, names *catalog.Catalog) *Rules {
 	if declared.Version <= r.Declaration().Version {
 		return r
 	}
@@ -170,7 +183,7 @@ func (r *Rules) Replace(declared Declaration, floors segment.Floors, names *cata
 		if err != nil {
 			return r
 		}
-		next.rules = append(next.rules, rule{selector: selector, matcher: matcher, end: isDeclared, starts: r.listStarts(matcher, floors, names)})
+		next.rules = append(next.rules, rule{selector: selector, matcher: matcher, index: logIndex, end: isDeclared, starts: r.listStarts(matcher, floors, names)})
 	}
 	next.encoded = next.encode()
 	return next
@@ -213,7 +226,7 @@ func (r *Rules) encode() string {
 	encoded := binary.AppendUvarint(binary.AppendUvarint(nil, r.version), uint64(len(r.rules)))
 	for _, current := range r.rules {
 		encoded = binary.AppendVarint(segment.AppendBytes(encoded, []byte(current.selector)), current.end)
-		encoded = binary.AppendUvarint(encoded, uint64(len(current.starts)))
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(current.index)), uint64(len(current.starts)))
 		for _, listed := range current.starts {
 			encoded = segment.AppendBytes(binary.AppendVarint(encoded, listed.floor), listed.series.Append(nil))
 		}
@@ -229,7 +242,7 @@ func Decode(encoded string) (*Rules, error) {
 	fields := segment.NewParser([]byte(encoded))
 	decoded := &Rules{version: fields.Uvarint(), encoded: encoded}
 	for range fields.Count() {
-		current := rule{selector: string(fields.Bytes()), end: fields.Varint()}
+		current := rule{selector: string(fields.Bytes()), end: fields.Varint(), index: fields.LogIndex()}
 		for range fields.Count() {
 			current.starts = append(current.starts, start{floor: fields.Varint(), series: fields.SeriesSet()})
 		}
