@@ -54,7 +54,7 @@ func (c *retentionSetCommand) Run(ctx context.Context) error {
 	}
 	printRetention(status)
 	if len(c.Keep) > 0 && len(status.Keep) > 0 && !status.Readings.Floor.IsZero() {
-		fmt.Println("A new selector restores no expired readings: a series that exists already keeps the floor that it had.")
+		fmt.Println("A new selector restores no expired readings: an existing series keeps its floor if it holds strings or has lost readings.")
 	}
 	return nil
 }

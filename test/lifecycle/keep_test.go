@@ -96,6 +96,7 @@ func TestKeptSeriesFollowRollupsFloor(t *testing.T) {
 	node, lagging := cluster.Nodes[0], cluster.Nodes[2]
 	const turbineLine = `turbine,turbine=t0 power=%[1]di,wind_speed=%[1]di,message="stop %[1]d",comment="none"`
 	requireWrite(t, cluster, node, apiclient.WriteRequest{Body: buildHours(turbineLine, 40, 20, 2)})
+	requireWrite(t, cluster, node, apiclient.WriteRequest{Body: slices.Concat(buildLine("lost", 1, 20), buildLine("lost", 1, 2))})
 	lagging.Kill()
 
 	periods := []string{"retention", "set", "--readings", formatPeriod(10), "--rollups", formatPeriod(30)}
@@ -119,21 +120,24 @@ func TestKeptSeriesFollowRollupsFloor(t *testing.T) {
 	requireWrite(t, cluster, node, late)
 	requireRefusedWrite(t, cluster, node, apiclient.WriteRequest{Body: buildLine("power", 1, 31)}, "retention period")
 
-	// A later selector covers the whole history of new series only, and no retry confirms a line that was refused.
+	// A later selector covers the whole history only of series that have lost nothing, and no retry confirms a line that was refused.
+	requireWrite(t, cluster, node, apiclient.WriteRequest{Body: buildLine("live", 1, 1)})
 	history := apiclient.WriteRequest{Body: slices.Concat(buildLine("acquired", 1, 25), buildLine("wind_speed", 1, 1)), BatchID: "history"}
 	requireRefusedWrite(t, cluster, node, history, "retention period")
-	requireOutput(t, node, "restores no expired readings", "retention", "set", "--keep", "message", "--keep", "power", "--keep", `{__name__=~"acquired|comment"}`)
+	requireOutput(t, node, "restores no expired readings", "retention", "set", "--keep", "message", "--keep", "power", "--keep", `{__name__=~"acquired|comment|live|lost"}`)
 	requireRefusedWrite(t, cluster, node, history, "new Idempotency-Key")
 	history.BatchID = "history again"
 	requireWrite(t, cluster, node, history)
 	requireRefusedWrite(t, cluster, node, apiclient.WriteRequest{Body: buildLine("comment", 1, 20)}, "retention period")
+	requireRefusedWrite(t, cluster, node, apiclient.WriteRequest{Body: buildLine("lost", 2, 20)}, "retention period")
+	requireWrite(t, cluster, node, apiclient.WriteRequest{Body: buildLine("live", 1, 25)})
 
 	for age := range 3 {
 		requireWrite(t, cluster, node, buildDay("filler", age+1))
 	}
 	restartAndCatchUpBySegments(t, cluster, lagging)
 	requireKeptData := func(node *harness.Node) {
-		for selector, expected := range map[string]int{"message": 6, "power": 6, "wind_speed": 4, "comment": 3, "acquired": 1} {
+		for selector, expected := range map[string]int{"message": 6, "power": 6, "wind_speed": 4, "comment": 3, "acquired": 1, "live": 2, "lost": 1} {
 			requireRetainedCount(t, node, selector, expected)
 		}
 		requireKeptQueries(t, node)

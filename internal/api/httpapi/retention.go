@@ -39,6 +39,9 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service, que
 			return
 		}
 		status, err := service.Update(request.Context(), change, isConfirmed)
+		if err == nil && !status.Applied {
+			status = service.AddKindsWithoutRollups(request.Context(), status)
+		}
 		writeResult(response, status, err)
 	})
 	routes.addNative("POST /api/v1/delete", roleAdmin, []string{"match[]", "start", "end", "nonce", "confirm"}, func(response http.ResponseWriter, request *http.Request) {

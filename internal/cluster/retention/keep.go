@@ -11,16 +11,22 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 )
 
-// previewTimeout bounds the search for series without rollups. A change must stay possible on an overloaded cluster.
-const previewTimeout = 5 * time.Second
+const (
+	// previewTimeout bounds the search for series without rollups. A change must stay possible on an overloaded cluster.
+	previewTimeout = 5 * time.Second
+	// examinationInterval is the time between checks whether a led shard has a keep.Examination, for which old writes wait.
+	examinationInterval = time.Second
+)
 
 // selectorList is a JSON list of selectors, or empty. Unlike a slice, it is comparable.
 type selectorList string
@@ -67,14 +73,48 @@ func (s *Service) WriteFloor() int64 {
 	return current.Floors.Readings
 }
 
+// examineKeptSeries finishes the due examinations of the shards that this node leads.
+func (s *Service) examineKeptSeries(ctx context.Context) (err error) {
+	shards, _ := s.listLedShards()
+	for len(shards) > 0 && err == nil {
+		var parts []replica.Part
+		for _, shard := range shards {
+			if result := s.config.Engine.Read(ctx, []topology.ShardID{shard}, false)[0]; result.Err == nil {
+				if command := result.Snapshot.ExamineKeptSeries(ctx); command != nil {
+					parts = append(parts, replica.Part{Shard: shard, Command: command})
+				}
+				result.Snapshot.Release()
+			}
+		}
+		shards = shards[:0]
+		for _, part := range parts {
+			shards = append(shards, part.Shard)
+		}
+		err = describeFailures(s.writeParts(parts, writeTimeout), len(parts))
+	}
+	return err
+}
+
+// AddKindsWithoutRollups completes the description of an unconfirmed change.
+func (s *Service) AddKindsWithoutRollups(ctx context.Context, preview Status) Status {
+	if preview.Readings.Floor.Equal(preview.Rollups.Floor) { // Nothing is left of any series.
+		return preview
+	}
+	var err error
+	if preview.WithoutRollups, err = s.listKindsWithoutRollups(ctx, preview); err != nil {
+		preview.Warning = "the list of series without rollups is incomplete: " + err.Error()
+	}
+	return preview
+}
+
 // listKindsWithoutRollups returns a selector for each bucket, measurement and field name that has a series of strings which
-// next does not keep. It examines each series' latest reading, and its last one below the readings floor.
-func (s *Service) listKindsWithoutRollups(ctx context.Context, next settings) (kinds []string, err error) {
+// preview does not keep. It examines each series' latest reading, and its last one below the readings floor.
+func (s *Service) listKindsWithoutRollups(ctx context.Context, preview Status) (kinds []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, previewTimeout)
 	defer cancel()
 	var kept *scope.Scope
-	if next.Keep != "" {
-		if kept, err = keep.ParseSelectors(next.Keep.listSelectors()); err != nil {
+	if len(preview.Keep) > 0 {
+		if kept, err = keep.ParseSelectors(preview.Keep); err != nil {
 			return nil, err
 		}
 	}
@@ -85,7 +125,7 @@ func (s *Service) listKindsWithoutRollups(ctx context.Context, next settings) (k
 		}
 		return nil
 	}
-	for _, times := range []row.TimeRange{row.AllTime, segment.Before(next.Floors.Readings)} {
+	for _, times := range []row.TimeRange{row.AllTime, segment.Before(preview.Readings.Floor.UnixNano())} {
 		if err == nil {
 			request := query.Request{Selectors: plan.AllSeries, Range: times, MaxSeries: math.MaxInt32}
 			err = s.config.Queries.Latest(ctx, request, func(readings *query.LatestReadings) error { return readings.VisitSeries(addKind) })

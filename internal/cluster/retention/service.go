@@ -165,11 +165,6 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	status := next.describe()
 	if errors.Is(err, errNotConfirmed) {
 		status.Applied, status.RemovedKeep = false, removedKeep
-		if next.Floors.Readings > next.Floors.Rollups {
-			if status.WithoutRollups, err = s.listKindsWithoutRollups(ctx, next); err != nil {
-				status.Warning = "the list of series without rollups is incomplete: " + err.Error()
-			}
-		}
 		return status, nil
 	} else if err != nil || next.Floors == defaultSettings.Floors && !next.HasDirections && next.KeepVersion == 0 {
 		return status, err
@@ -244,6 +239,7 @@ func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runPeriodically(ctx, advanceInterval, s.advanceFloors) })
 	loops.Go(func() { s.runPeriodically(ctx, logInterval, s.updateProblem) })
+	loops.Go(func() { s.runPeriodically(ctx, examinationInterval, s.examineKeptSeries) })
 	s.runPeriodically(ctx, logInterval, s.logFloors)
 	loops.Wait()
 }

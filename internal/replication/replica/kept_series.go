@@ -23,9 +23,9 @@ func (g *group) trackKeepChange(command []byte, index topology.LogIndex) {
 
 func (g *group) hasPendingKeepChange() bool { return g.keepChangeIndex > g.core.Applied() }
 
-// awaitsKeepChange reports whether an unapplied entry decides whether one of rows is expired.
+// awaitsKeepChange reports whether an unapplied entry or a due examination decides whether one of rows is expired.
 func (g *group) awaitsKeepChange(rows []byte) bool {
-	return g.hasPendingKeepChange() && store.HasRowsBelow(rows, max(g.proposedFloor, g.store.ReadingsFloor()))
+	return (g.hasPendingKeepChange() || g.store.AwaitsKeepExamination()) && store.HasRowsBelow(rows, max(g.proposedFloor, g.store.ReadingsFloor()))
 }
 
 // hasKeptRows reports whether the accepted batch p has a row that is writable only because its series are kept.

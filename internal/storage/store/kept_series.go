@@ -17,9 +17,15 @@ import (
 
 // This file applies package keep to the writes and the reads of a store.
 
+// The kinds of commandKeep.
+const (
+	keepDeclaration = iota
+	keepExamination
+)
+
 // EncodeKeep returns the command that replaces the selectors of the kept series. It needs topology.Format6.
 func EncodeKeep(declared keep.Declaration) []byte {
-	command := binary.AppendUvarint([]byte{commandKeep, commandVersion}, declared.Version)
+	command := binary.AppendUvarint([]byte{commandKeep, commandVersion, keepDeclaration}, declared.Version)
 	command = binary.AppendUvarint(command, uint64(len(declared.Selectors)))
 	for _, selector := range declared.Selectors {
 		command = segment.AppendBytes(command, []byte(selector))
@@ -27,10 +33,14 @@ func EncodeKeep(declared keep.Declaration) []byte {
 	return command
 }
 
-// IsKeep reports whether command has the type that EncodeKeep returns.
+// IsKeep reports whether command has the type that EncodeKeep and Snapshot.ExamineKeptSeries return.
 func IsKeep(command []byte) bool { return len(command) > 0 && command[0] == commandKeep }
 
 func (s *Store) applyKeep(index topology.LogIndex, arguments *segment.Parser) {
+	if arguments.Uvarint() == keepExamination {
+		s.applyKeepExamination(index, arguments)
+		return
+	}
 	declared := keep.Declaration{Version: arguments.Uvarint()}
 	for range arguments.Count() {
 		declared.Selectors = append(declared.Selectors, string(arguments.Bytes()))
@@ -41,10 +51,13 @@ func (s *Store) applyKeep(index topology.LogIndex, arguments *segment.Parser) {
 	s.mutex.Lock()
 	previous, floors := s.keep, s.floors
 	s.mutex.Unlock()
-	next := previous.Replace(declared, index, floors, s.catalog.Load())
+	s.setKeep(previous.Replace(declared, index, floors, s.catalog.Load()))
+}
+
+func (s *Store) setKeep(next *keep.Rules) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if next != previous {
+	if next != s.keep {
 		s.keep, s.cache = next, nil
 	}
 	s.active.ChargeCommand(0)

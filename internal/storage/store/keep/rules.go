@@ -17,6 +17,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
 // MaxSelectorBytes bounds the selectors of a Declaration, which every segment and its manifest entry repeat.
@@ -61,8 +62,9 @@ const isDeclared = math.MaxInt64
 
 // start is the readings floor that some series had when a selector was added.
 type start struct {
-	floor  int64
-	series series.Set
+	floor      int64
+	series     series.Set
+	isExamined bool // See Examination.
 }
 
 // findStart returns the timestamp from which the rule has kept all readings of a matching series.
@@ -229,6 +231,7 @@ func (r *Rules) encode() string {
 		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(current.index)), uint64(len(current.starts)))
 		for _, listed := range current.starts {
 			encoded = segment.AppendBytes(binary.AppendVarint(encoded, listed.floor), listed.series.Append(nil))
+			encoded = wire.AppendBool(encoded, listed.isExamined)
 		}
 	}
 	return string(encoded)
@@ -244,7 +247,7 @@ func Decode(encoded string) (*Rules, error) {
 	for range fields.Count() {
 		current := rule{selector: string(fields.Bytes()), end: fields.Varint(), index: fields.LogIndex()}
 		for range fields.Count() {
-			current.starts = append(current.starts, start{floor: fields.Varint(), series: fields.SeriesSet()})
+			current.starts = append(current.starts, start{floor: fields.Varint(), series: fields.SeriesSet(), isExamined: fields.Bounded(1) == 1})
 		}
 		var err error
 		if current.matcher, err = ParseSelectors([]string{current.selector}); err != nil {

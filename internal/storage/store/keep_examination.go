@@ -1,0 +1,95 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/series"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
+)
+
+// AwaitsKeepExamination reports whether the floor of some kept series may still fall; see Snapshot.ExamineKeptSeries.
+func (s *Store) AwaitsKeepExamination() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isDue := s.keep.FindExamination()
+	return isDue
+}
+
+// ExamineKeptSeries returns the command that finishes the next keep.Examination, or nil if none is due or ctx has ended.
+// A series has lost nothing if its latest reading is a number, and it has no rollup below its floor. Expired strings leave no trace.
+func (s *Snapshot) ExamineKeptSeries(ctx context.Context) []byte {
+	due, isDue := s.keep.FindExamination()
+	if !isDue {
+		return nil
+	}
+	reader := s.NewReader()
+	reader.SetObjectAccess(ObjectAccess{Context: ctx})
+	var intact series.Set
+	s.Catalog().VisitSet(due.Series, func(selection catalog.Selection) bool {
+		if fields, err := reader.findIntactFields(selection, due.Floor); err == nil { // A source that cannot be read keeps its floor.
+			intact = intact.AddFields(selection.Source, fields)
+		}
+		return ctx.Err() == nil
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	command := binary.AppendUvarint([]byte{commandKeep, commandVersion, keepExamination}, due.Version)
+	command = binary.AppendVarint(segment.AppendBytes(command, []byte(due.Selector)), due.Floor)
+	return segment.AppendBytes(command, intact.Append(nil))
+}
+
+// findIntactFields returns the selection's fields whose latest reading is no string, and that have no rollup below floor.
+func (r *Reader) findIntactFields(selection catalog.Selection, floor int64) ([]row.FieldIndex, error) {
+	var numeric, summarized []row.FieldIndex
+	err := r.Latest(selection, row.AllTime, func(field row.FieldIndex, _ int64, value row.Value) error {
+		if value.Kind != row.KindString {
+			numeric = append(numeric, field)
+		}
+		return nil
+	})
+	if err != nil || len(numeric) == 0 {
+		return nil, err
+	}
+	slices.Sort(numeric)
+	selection.Fields = numeric
+	err = r.Summarize(selection, segment.Before(floor), 0, func(field row.FieldIndex, _ int64, _ *rollup.Summary) error {
+		summarized = append(summarized, field)
+		return nil
+	})
+	return removeFields(numeric, summarized), err
+}
+
+// applyKeepExamination lowers the floor of intact series. It deletes what they have below their former floor: that can only be
+// expired strings, which some replicas have removed and others have not.
+func (s *Store) applyKeepExamination(index topology.LogIndex, arguments *segment.Parser) {
+	result := keep.Examination{Version: arguments.Uvarint(), Selector: string(arguments.Bytes()), Floor: arguments.Varint(), Series: arguments.SeriesSet()}
+	if arguments.Finish("examination of kept series") != nil {
+		return
+	}
+	s.mutex.Lock()
+	previous, floors := s.keep, s.floors
+	s.mutex.Unlock()
+	next := previous.FinishExamination(result)
+	if next == previous {
+		return
+	}
+	// Another selector may have made a series writable below result.Floor since the leader's read.
+	names, tombstone := s.catalog.Load(), &segment.Tombstone{HasRanges: true}
+	tombstone.Times = segment.Intersect(segment.From(floors.Rollups), segment.Before(result.Floor))
+	names.VisitSet(result.Series, func(selection catalog.Selection) bool {
+		tombstone.Series = tombstone.Series.AddFields(selection.Source, slices.DeleteFunc(slices.Clone(selection.Fields), func(field row.FieldIndex) bool {
+			return previous.FindFloor(floors, keep.NameSeries(names, selection.Source, field)) < result.Floor
+		}))
+		return true
+	})
+	s.addTombstone(index, tombstone)
+	s.setKeep(next)
+}

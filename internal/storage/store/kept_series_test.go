@@ -1,0 +1,123 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
+)
+
+// keepFixture applies commands to one replica. Its readings lie at the starts of days since the Unix epoch.
+type keepFixture struct {
+	*testReplica
+	t *testing.T
+}
+
+func (f keepFixture) applyCommand(command []byte) {
+	f.applied++
+	f.Apply(f.applied, command)
+}
+
+func (f keepFixture) writeReading(field string, day int64, value row.Value) {
+	command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+	f.applyCommand(row.AppendNamedRow(command, makeSourceKey("t0"), day*segment.Day, row.NamedField{Name: field, Value: value}))
+}
+
+func (f keepFixture) examineKeptSeries() []byte {
+	snapshot := f.Snapshot()
+	defer snapshot.Release()
+	return snapshot.ExamineKeptSeries(f.t.Context())
+}
+
+func (f keepFixture) compactFiles() {
+	requireNoError(f.t, f.flushAll())
+	requireNoError(f.t, f.mergeAll())
+}
+
+func (f keepFixture) requireDays(field string, expected ...int64) {
+	f.t.Helper()
+	snapshot := f.Snapshot()
+	defer snapshot.Release()
+	source, _ := snapshot.Catalog().LookupSource(makeSourceKey("t0"))
+	index, _ := snapshot.Catalog().LookupField(source, []byte(field))
+	var days []int64
+	selection := catalog.Selection{Source: source, Fields: []row.FieldIndex{index}}
+	requireNoError(f.t, snapshot.NewReader().Read(selection, row.AllTime, func(_ row.FieldIndex, timestamps []int64, _ *codec.Column) error {
+		for _, timestamp := range timestamps {
+			days = append(days, timestamp/segment.Day)
+		}
+		return nil
+	}))
+	if !slices.Equal(days, expected) {
+		f.t.Fatalf("%s has readings on the days %v, expected %v", field, days, expected)
+	}
+}
+
+func TestLaterSelectorLowersOnlyTheFloorOfIntactSeries(t *testing.T) {
+	for _, hasCompacted := range []bool{false, true} {
+		f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
+		number, text := row.IntValue(1), row.StringValue([]byte("stop"))
+		fields := []string{"intact", "lost", "mixed", "text"}
+		f.writeReading("lost", 5, number)
+		f.writeReading("mixed", 5, text)
+		f.writeReading("text", 5, text)
+		for index, value := range []row.Value{number, number, number, text} {
+			f.writeReading(fields[index], 20, value)
+		}
+		f.applyCommand(EncodeRetention(10*segment.Day, math.MinInt64))
+		if hasCompacted {
+			f.compactFiles()
+		}
+		f.applyCommand(EncodeKeep(keep.Declaration{Version: 2, Selectors: []string{`{turbine="t0"}`, "intact"}}))
+		f.applyCommand(EncodeKeep(keep.Declaration{Version: 1}))
+		var commands [][]byte
+		for f.AwaitsKeepExamination() && len(commands) < 3 {
+			commands = append(commands, f.examineKeptSeries())
+			f.applyCommand(commands[len(commands)-1])
+			f.writeReading("intact", int64(len(commands)), number)
+		}
+		for _, field := range fields {
+			f.writeReading(field, 6, number)
+		}
+		for _, repeated := range commands {
+			f.applyCommand(repeated)
+		}
+		for range 2 {
+			f.requireDays("intact", 1, 2, 6, 20)
+			f.requireDays("lost", 20)
+			f.requireDays("mixed", 6, 20)
+			f.requireDays("text", 20)
+			f.compactFiles()
+		}
+	}
+}
+
+func TestKeptReadingsAreRewrittenOnlyForTheRollupsFloor(t *testing.T) {
+	f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
+	f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{"kept"}}))
+	for day := range int64(40) {
+		f.writeReading("kept", day, row.IntValue(day))
+		f.writeReading("other", day, row.IntValue(day))
+	}
+	requireReadingCount := func(readingsDay, rollupsDay, expected int64) {
+		t.Helper()
+		f.applyCommand(EncodeRetention(readingsDay*segment.Day, rollupsDay*segment.Day))
+		f.compactFiles()
+		if actual := f.Stats().StoredReadings; actual != expected {
+			t.Fatalf("segments hold %d readings at the floors %d and %d, expected %d", actual, readingsDay, rollupsDay, expected)
+		}
+	}
+	requireReadingCount(50, 0, 40)
+	number := f.versions.Current().Segments[0].Number
+	requireReadingCount(51, 0, 40)
+	if actual := f.versions.Current().Segments[0].Number; actual != number {
+		t.Fatalf("the first segment is file %d after a later readings floor, expected %d", actual, number)
+	}
+	requireReadingCount(51, 45, 0)
+}
