@@ -495,6 +495,10 @@ paths:
     get:
       summary: The retention periods and floors
       x-roles: [read]
+      parameters:
+        - {name: "match[]", in: query, schema: {type: array, items: {type: string}}, description: "Selectors. The reply is 400 if readings of their series have expired between start and end"}
+        - {$ref: "#/components/parameters/start"}
+        - {$ref: "#/components/parameters/end"}
       responses:
         "200": {description: The policies of readings and rollups, content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -505,6 +509,7 @@ paths:
         - {name: readings, in: query, schema: {type: string}, description: "Retention period of readings"}
         - {name: rollups, in: query, schema: {type: string}, description: "Retention period of rollups"}
         - {name: directions, in: query, schema: {type: array, items: {type: string}}, description: "Selectors of the series whose circular means outlast their readings, or none"}
+        - {name: keep, in: query, schema: {type: array, items: {type: string}}, description: "Selectors of the series whose readings follow the rollups floor, or none"}
         - {$ref: "#/components/parameters/precondition"}
         - {$ref: "#/components/parameters/confirm"}
       responses:

@@ -69,7 +69,7 @@ func (c *exportCommand) openReadings(ctx context.Context, format string) (*readR
 		return nil, err
 	}
 	if start, hasStart := httpapi.ParseTime(form.Get("start"), time.Now()); hasStart {
-		c.checkRange = func() error { return c.checkReadingsFloor(ctx, start) }
+		c.checkRange = func() error { return c.checkReadingsFloor(ctx, start, form) }
 		if err := c.checkRange(); err != nil {
 			return nil, errors.Join(err, result.Close())
 		}
@@ -77,14 +77,14 @@ func (c *exportCommand) openReadings(ctx context.Context, format string) (*readR
 	return result, nil
 }
 
-func (f clientFlags) fetchReadingsFloor(ctx context.Context) (time.Time, error) {
+func (c *exportCommand) checkReadingsFloor(ctx context.Context, start time.Time, form url.Values) error {
 	var status retention.Status
-	err := f.callAdmin(ctx, http.MethodGet, "/api/v1/retention", statusTimeout, &status)
-	return status.Readings.Floor, err
-}
-
-func (c *exportCommand) checkReadingsFloor(ctx context.Context, start time.Time) error {
-	floor, err := c.fetchReadingsFloor(ctx)
+	err := c.callAdmin(ctx, http.MethodGet, "/api/v1/retention", statusTimeout, &status)
+	floor := status.Readings.Floor
+	if err == nil && len(status.Keep) > 0 && start.Before(floor) { // Only the shards know the floors of kept series.
+		checked := url.Values{"match[]": form["match[]"], "start": form["start"], "end": form["end"]}
+		floor, err = time.Time{}, c.callAdmin(ctx, http.MethodGet, "/api/v1/retention?"+checked.Encode(), statusTimeout, &status)
+	}
 	if err != nil {
 		return fmt.Errorf("checking --start against the retention: %w", err)
 	}

@@ -110,6 +110,10 @@ func TestKeptSeriesFollowRollupsFloor(t *testing.T) {
 	requireKeptQueries(t, node)
 	requireAnswer(t, node, "/api/v1/changes", url.Values{"match[]": {"message"}, "cursor": {"snapshot"}}, `"keep":["message","power"]`, "")
 
+	requireOutput(t, node, "stop 2", "export", "message", "--start", formatMidnight(25), "--output", "-")
+	requireFailure(t, node, "only rollups", "export", "wind_speed", "--start", formatMidnight(25), "--output", "-")
+	requireFailure(t, node, "has removed", "export", "message", "--start", formatMidnight(35), "--output", "-")
+
 	// A late write, its correction, its retry and its deletion.
 	late := apiclient.WriteRequest{Body: buildLine("power", 5, 15), BatchID: "late"}
 	requireWrite(t, cluster, node, late)

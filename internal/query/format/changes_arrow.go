@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -120,6 +121,10 @@ func (w *ChangeArrowWriter) addEvent(event *changepage.Event) error {
 	case changepage.EventFloors:
 		w.timestamps.setValue(w.rowCount, w.table.scaleBound(event.RollupsFloor))
 		w.ends.setValue(w.rowCount, w.table.scaleBound(event.ReadingsFloor))
+		if len(event.Keep) > 0 {
+			text := appendSelectorList(fmt.Appendf(nil, `{"other_readings":%d,"keep":`, w.table.scaleBound(event.OtherReadingsFloor)), event.Keep)
+			w.setValue(&row.Value{Kind: row.KindString, Text: append(text, '}')})
+		}
 	default:
 		w.setValue(&row.Value{Kind: row.KindString, Text: event.Text})
 	}
