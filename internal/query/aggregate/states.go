@@ -2,13 +2,17 @@ package aggregate
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // StateLabel holds the value whose time a group counts.
@@ -42,10 +46,53 @@ type interval struct{ start, end int64 }
 func (c *stateCounter) countSeries(series catalog.Selection, times row.TimeRange) error {
 	c.series, c.isInState = series, false
 	times.Max = min(times.Max, c.plan.now)
-	if err := c.joiner.ReadSeries(c.reader, series, times, true, c.addReadings); err != nil {
+	// Conditions need every reading. Below the floor, records do not say whether they leave out strings.
+	scanned := segment.NoTime
+	if floor := c.snapshot.Floors().Readings; len(c.plan.aggregation.Conditions) == 0 {
+		scanned, times = segment.Intersect(times, segment.From(floor)), segment.Intersect(times, segment.Before(floor))
+	}
+	var err error
+	if times.Min <= times.Max {
+		err = c.joiner.ReadSeries(c.reader, series, times, true, c.addReadings)
+	}
+	if err == nil && scanned.Min <= scanned.Max {
+		err = c.reader.Scan(series, scanned, &store.Scanner{
+			VisitReadings: c.addScannedReadings, VisitRecords: c.addConstantRecords,
+			MaxWidth: segment.Day, Omitted: rollup.FieldM2 | rollup.FieldDirections, NeedsStrings: true,
+		})
+	}
+	if err != nil {
 		return err
 	}
 	return c.endState(math.MaxInt64)
+}
+
+// addConstantRecords consumes the leading records that stand for one run of a state, or for staleness markers.
+func (c *stateCounter) addConstantRecords(_ row.FieldIndex, records []rollup.Record) (count int, err error) {
+	for ; count < len(records) && err == nil; count++ {
+		record, isState := &records[count], false
+		if !record.IsTerminator {
+			if !isOneRun(record, int64(c.plan.aggregation.MaxGap)) {
+				break
+			}
+			isState, err = c.formatState(record.First.Value())
+		}
+		if err == nil {
+			err = c.addRun(isState, record.FirstTimestamp, record.LastTimestamp)
+		}
+	}
+	return count, cmp.Or(err, c.output.ChargeWork(BucketCost*count))
+}
+
+// isOneRun reports whether the readings of record are equal, with neither a staleness marker nor more than maxGap between them.
+// The extrema ignore a NaN, which shows in the sum.
+func isOneRun(record *rollup.Record, maxGap int64) bool {
+	return record.Min.Value().Equal(record.Max.Value()) && !math.IsNaN(record.Sum) &&
+		record.HasIntegrals && record.LongestGap <= maxGap && record.LinearUncovered == 0
+}
+
+func (c *stateCounter) addScannedReadings(_ row.FieldIndex, timestamps []int64, values *codec.Column, start, end int) error {
+	return c.addReadings(timestamps[start:end], &codec.Column{Kinds: values.Kinds[start:end], Bits: values.Bits[start:end], Text: values.Text})
 }
 
 func (c *stateCounter) addReadings(timestamps []int64, values *codec.Column) error {

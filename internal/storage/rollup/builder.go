@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 const (
@@ -16,11 +17,14 @@ const (
 	MaxFinestGap = int64(time.Minute)
 
 	finestWidth = int64(10 * time.Minute)
+	dayWidth    = int64(24 * time.Hour)
 )
 
 // Builder turns the ascending readings and finer records of one series into the records of one level.
 type Builder struct {
 	Records []Record
+	// StringDays lists, ascending, the UTC days on which AddReadings has left out a string.
+	StringDays []row.TimeRange
 
 	width, maxGap int64
 	hasDirections bool
@@ -32,6 +36,7 @@ type Builder struct {
 // Reset starts a series with buckets of the given width, and keeps the buffers.
 func (b *Builder) Reset(width int64, hasDirections bool) {
 	b.Records = b.Records[:0]
+	b.StringDays = b.StringDays[:0]
 	b.width = width
 	b.hasDirections = hasDirections
 	b.maxGap = math.MaxInt64
@@ -99,6 +104,8 @@ func (b *Builder) AddReadings(timestamps []int64, values *codec.Column, start, e
 			if IsStalenessMarker(run.Kinds[index], run.Bits[index]) {
 				terminator := MakeTerminator(timestamps[index])
 				b.AddRecord(&terminator)
+			} else if last := len(b.StringDays) - 1; last < 0 || timestamps[index] > b.StringDays[last].Max {
+				b.StringDays = append(b.StringDays, LocateBucket(timestamps[index], dayWidth))
 			}
 			index++
 			continue

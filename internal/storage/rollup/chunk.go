@@ -32,6 +32,8 @@ const (
 
 	depthShift = 2
 	depthMask  = 3
+	// depthNumericDay is MaxDepth with IsNumericDay. It needs version 2 of the rollup file.
+	depthNumericDay = 3
 
 	flagIntegrals  = 1 << 4
 	flagRegular    = 1 << 5 // All gaps are equal, and the integrals follow from the sum.
@@ -48,8 +50,8 @@ var timeUnits = [...]uint64{1e9, 1e6, 1e3, 1}
 
 // ChunkEncoder encodes chunks. The zero value is ready; it is not safe for concurrent use.
 type ChunkEncoder struct {
-	// AllowsColumns permits the columnar layout, which needs version 2 of the rollup file.
-	AllowsColumns bool
+	// IsVersion2 permits what needs that version of the rollup file: the columnar layout, and Record.IsNumericDay.
+	IsVersion2 bool
 	// Effort is that of the columns.
 	Effort codec.Effort
 
@@ -96,8 +98,18 @@ func (r *Record) isRegular() bool {
 		math.Abs(linear-r.LinearIntegral) <= maxDerivationError*math.Abs(r.LinearIntegral)
 }
 
-func (r *Record) computeFlags() byte {
+// decodeDepth sets Depth and IsNumericDay.
+func (r *Record) decodeDepth(flags byte) {
+	depth := flags >> depthShift & depthMask
+	r.Depth, r.IsNumericDay = min(depth, MaxDepth), depth == depthNumericDay
+}
+
+// computeFlags omits IsNumericDay unless isVersion2.
+func (r *Record) computeFlags(isVersion2 bool) byte {
 	flags := r.Depth << depthShift
+	if r.IsNumericDay && isVersion2 {
+		flags = depthNumericDay << depthShift
+	}
 	switch {
 	case r.IsStale:
 		return flags | typeStale
@@ -132,7 +144,7 @@ func (e *ChunkEncoder) AppendChunk(dst []byte, records []Record) []byte {
 	}
 	e.columns.times.data = e.columns.times.data[:0]
 	unitIndex := chooseTimeUnit(records)
-	if e.AllowsColumns && len(records) >= minColumnarRecords && len(records) <= codec.MaxBlockValues {
+	if e.IsVersion2 && len(records) >= minColumnarRecords && len(records) <= codec.MaxBlockValues {
 		dst = append(dst, columnarPrefix)
 		e.columns.blocks.Effort = e.Effort
 		e.columns.putRecords(&e.streams, records, timeUnits[unitIndex])
@@ -159,7 +171,7 @@ func (e *ChunkEncoder) putRows(records []Record, unit uint64) {
 	var previousSpan, previousCount uint64
 	for i := range records {
 		record := &records[i]
-		flags := record.computeFlags()
+		flags := record.computeFlags(e.IsVersion2)
 		core.data = append(core.data, flags)
 		core.putUvarint(uint64(record.FirstTimestamp-end) / unit)
 		end = record.LastTimestamp
@@ -190,7 +202,7 @@ func (e *ChunkEncoder) putValues(record *Record, flags byte, unit uint64) {
 	}
 	power := findDecimalPower(e.streams[streamReadings].previous.Kind)
 	e.streams[streamM2].putPredicted(record.M2, record.predictM2(power))
-	if flags&(flagIntegrals|flagRegular) == flagIntegrals {
+	if hasStoredIntegrals(flags) {
 		integrals := &e.streams[streamIntegrals]
 		integrals.putUvarint(uint64(record.LongestGap) / unit)
 		held := integrals.putPredicted(record.HeldIntegral, record.predictHeldIntegral(power, unit))
@@ -206,7 +218,7 @@ func (e *ChunkEncoder) putValues(record *Record, flags byte, unit uint64) {
 func (e *ChunkEncoder) putScaledIntegrals(records []Record) {
 	stream := &e.streams[streamIntegrals]
 	for i := len(records) - 1; i >= 0; i-- {
-		if record := &records[i]; record.IsIntegralScaled && record.computeFlags()&(flagIntegrals|flagRegular) == flagsScaledIntegrals {
+		if record := &records[i]; record.IsIntegralScaled && hasScaledIntegrals(record.computeFlags(e.IsVersion2)) {
 			for _, number := range [...]uint64{uint64(record.LongestGap), math.Float64bits(record.HeldIntegral), math.Float64bits(record.LinearIntegral)} {
 				stream.data = binary.LittleEndian.AppendUint64(stream.data, number)
 			}
@@ -294,7 +306,7 @@ func (d *chunkDecoder) readRows(records []Record, end int64) {
 	var span, readingCount uint64
 	for i := range records {
 		record, flags := &records[i], core.Byte()
-		record.Depth = flags >> depthShift & depthMask
+		record.decodeDepth(flags)
 		record.FirstTimestamp = end + int64(core.Uvarint()*d.unit)
 		record.LastTimestamp = record.FirstTimestamp
 		switch flags & typeMask {
@@ -347,7 +359,7 @@ func (d *chunkDecoder) readValues(record *Record, flags byte) {
 	switch {
 	case record.Count < 2:
 		d.streams[streamCore].Fail()
-	case d.needed&FieldIntegrals != 0 && flags&(flagIntegrals|flagRegular) == flagsScaledIntegrals:
+	case d.needed&FieldIntegrals != 0 && hasScaledIntegrals(flags):
 		d.readScaledIntegrals(record)
 	case !record.HasIntegrals:
 	case flags&flagRegular != 0:

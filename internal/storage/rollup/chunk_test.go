@@ -57,7 +57,7 @@ func isSameFloat(left, right, tolerance float64) bool {
 func isSameRecord(left, right *Record) bool {
 	return left.Count == right.Count && left.Times() == right.Times() && left.IsScaled == right.IsScaled && left.IsStale == right.IsStale &&
 		left.IsTerminator == right.IsTerminator && left.HeldUncovered == right.HeldUncovered && left.LinearUncovered == right.LinearUncovered &&
-		left.Depth == right.Depth && left.First.Value().Equal(right.First.Value()) && left.Last.Value().Equal(right.Last.Value()) &&
+		left.Depth == right.Depth && left.IsNumericDay == right.IsNumericDay && left.First.Value().Equal(right.First.Value()) && left.Last.Value().Equal(right.Last.Value()) &&
 		left.Min.Value().Equal(right.Min.Value()) && left.Max.Value().Equal(right.Max.Value()) &&
 		isSameFloat(left.Sum, right.Sum, 0) && isSameFloat(left.M2, right.M2, maxDerivationError) && left.HasIntegrals == right.HasIntegrals &&
 		(!left.HasIntegrals || left.IsIntegralScaled == right.IsIntegralScaled && left.LongestGap == right.LongestGap && isSameFloat(left.HeldIntegral, right.HeldIntegral, maxDerivationError) &&

@@ -182,7 +182,7 @@ func (d *chunkDecoder) readCoreColumns(b *blockReader, records []Record, end int
 		default:
 			start += otherGaps.takeInteger() * unit
 		}
-		record.Depth = flags >> depthShift & depthMask
+		record.decodeDepth(flags)
 		record.FirstTimestamp, record.LastTimestamp = start, start
 		switch flags & typeMask {
 		case typeStale:

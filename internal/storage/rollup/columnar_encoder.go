@@ -83,7 +83,7 @@ func (e *columnEncoder) collectRecords(records []Record, unit uint64) {
 	var recentFlags [flagsLag]byte
 	for i := range records {
 		record := &records[i]
-		flags := record.computeFlags()
+		flags := record.computeFlags(true)
 		e.flags = append(e.flags, int64(flags^recentFlags[i%flagsLag]))
 		recentFlags[i%flagsLag] = flags
 		gaps := &e.otherGaps

@@ -28,6 +28,9 @@ func buildManyRecords(random *rand.Rand) (records []Record) {
 			record.FirstTimestamp += shift
 			record.LastTimestamp += shift
 			record.HasIntegrals = record.HasIntegrals && (record.Count < 2 || random.IntN(20) > 0)
+			if random.IntN(10) == 0 {
+				record.Depth, record.IsNumericDay = MaxDepth, true
+			}
 			records = append(records, record)
 		}
 		end = records[len(records)-1].LastTimestamp + 1e9
@@ -50,7 +53,7 @@ func buildSlowRecords(random *rand.Rand, width, period, jitter time.Duration) []
 }
 
 func TestColumnarChunksRoundTrip(t *testing.T) {
-	encoder := ChunkEncoder{AllowsColumns: true}
+	encoder := ChunkEncoder{IsVersion2: true}
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		expected := buildManyRecords(random)
@@ -79,6 +82,19 @@ func TestColumnarChunksRoundTrip(t *testing.T) {
 	}
 }
 
+// Release 0.5.0 would take the flag for a fourth level.
+func TestNumericDayNeedsVersion2(t *testing.T) {
+	record := MakeMarker(0, MaxDepth)
+	record.IsNumericDay = true
+	for _, isVersion2 := range []bool{false, true} {
+		encoder := ChunkEncoder{IsVersion2: isVersion2}
+		actual, err := DecodeChunk(nil, encoder.AppendChunk(nil, []Record{record}), 0)
+		if err != nil || actual[0].Depth != MaxDepth || actual[0].IsNumericDay != isVersion2 {
+			t.Errorf("IsVersion2 %t: records %+v and error %v, expected an equal IsNumericDay at MaxDepth", isVersion2, actual, err)
+		}
+	}
+}
+
 // formatFields prints the fields of record that are not omitted.
 func formatFields(record *Record, omitted Fields) string {
 	text := fmt.Sprint(record.Count, record.FirstTimestamp, record.Depth, record.IsStale, record.IsScaled)
@@ -101,7 +117,7 @@ func formatFields(record *Record, omitted Fields) string {
 
 func FuzzDecodeColumnarChunk(f *testing.F) {
 	for seed := range uint64(20) {
-		encoder := ChunkEncoder{AllowsColumns: true, Effort: codec.Effort(seed % 2)}
+		encoder := ChunkEncoder{IsVersion2: true, Effort: codec.Effort(seed % 2)}
 		f.Add(encoder.AppendChunk(nil, buildManyRecords(rand.New(rand.NewPCG(seed, 0))))[1:], byte(seed/10*seed))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, omitted byte) {
@@ -124,11 +140,11 @@ func BenchmarkChunkLayouts(b *testing.B) {
 		period, jitter time.Duration
 	}{{"aligned", time.Minute, 0}, {"jitter", time.Minute, time.Second}, {"single", 24 * time.Hour, 0}} {
 		records := buildSlowRecords(rand.New(rand.NewPCG(1, 1)), 24*time.Hour, series.period, series.jitter)
-		for _, allowsColumns := range []bool{false, true} {
-			encoder := ChunkEncoder{AllowsColumns: allowsColumns}
+		for _, isVersion2 := range []bool{false, true} {
+			encoder := ChunkEncoder{IsVersion2: isVersion2}
 			encoded := encoder.AppendChunk(nil, records)
 			runCase := func(name string, work func()) {
-				b.Run(fmt.Sprintf("%s/%s/columns=%t", series.name, name, allowsColumns), func(b *testing.B) {
+				b.Run(fmt.Sprintf("%s/%s/columns=%t", series.name, name, isVersion2), func(b *testing.B) {
 					for b.Loop() {
 						work()
 					}

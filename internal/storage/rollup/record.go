@@ -19,6 +19,9 @@ const (
 	AllFields       = FieldSum | FieldM2 | FieldReadings | FieldIntegrals | FieldDirections
 )
 
+// MaxDepth is the Depth of a day that has records of 10 minutes.
+const MaxDepth = 2
+
 // Record stands for all numeric readings of one series from FirstTimestamp to LastTimestamp, within one bucket.
 //
 // A record with a Count of 0 is a marker. It replaces the older records of its bucket, and has no readings
@@ -46,6 +49,9 @@ type Record struct {
 	IsTerminator bool
 	// Depth, in a record of a day, is the finest level that is stored for that day.
 	Depth uint8
+	// IsNumericDay, in a record of a day whose Depth is MaxDepth, means that the series has no string on that day.
+	// Records leave strings out, so only then do they stand for all of its readings.
+	IsNumericDay bool
 }
 
 // MakeMarker returns the record of a bucket without numeric readings.

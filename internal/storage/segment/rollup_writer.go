@@ -27,8 +27,8 @@ const (
 type RollupWriter struct {
 	// KnowsMarkers is set between Reset and Finish; see RollupInfo.KnowsMarkers.
 	KnowsMarkers bool
-	// UsesColumns is set before Reset. It needs format version 2, and so topology.Format6.
-	UsesColumns bool
+	// IsVersion2 is set before Reset. It selects that format version, which needs topology.Format6.
+	IsVersion2 bool
 
 	info    RollupInfo
 	pages   pageWriter
@@ -67,7 +67,7 @@ type RollupResult struct {
 // equal names are neighbors. With a tileBytes of 0, those of a source are. See journal/rollup-files.md.
 func (w *RollupWriter) Reset(file vfs.File, header RollupHeader, tileBytes int) {
 	w.KnowsMarkers = false
-	w.encoder.AllowsColumns = w.UsesColumns
+	w.encoder.IsVersion2 = w.IsVersion2
 	w.encoder.Effort = codec.Fast
 	if header.Level == LevelFinal { // It is written once, and kept for years.
 		w.encoder.Effort = codec.Compact
@@ -197,7 +197,7 @@ func (w *RollupWriter) Finish() (RollupResult, error) {
 		w.info.SetKnowsMarkers()
 	}
 	version := uint32(rowRollupFormatVersion)
-	if w.encoder.AllowsColumns {
+	if w.encoder.IsVersion2 {
 		version = rollupFormatVersion
 	}
 	w.pages.write(appendTrailer(w.info.Append(nil), 0, version, rollupTrailerMagic))

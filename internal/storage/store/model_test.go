@@ -357,6 +357,9 @@ func (m *model) checkRandomQueries(snapshot *Snapshot, workload *workload, rando
 		if err := m.checkSummaries(reader, selection, times, steps[random.IntN(len(steps))]); err != nil {
 			return err
 		}
+		if err := m.checkScannedStrings(reader, selection, times); err != nil {
+			return err
+		}
 		if err := m.checkScan(reader, selection, times, steps[1:], rand.New(rand.NewPCG(uint64(times.Min), 0))); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -71,6 +72,46 @@ func (m *model) checkScan(reader *Reader, selection catalog.Selection, times row
 		err = fmt.Errorf("Scan(%v, %v) by %d from %d, skipsOdd %v: buckets = %+v, expected %+v", selection, times, step, offset, skipsOdd, actual, expected)
 	}
 	return err
+}
+
+// checkScannedStrings requires that a scan that accepts every record still receives all strings, and each number once.
+func (m *model) checkScannedStrings(reader *Reader, selection catalog.Selection, times row.TimeRange) error {
+	names := reader.snapshot.Catalog()
+	times.Min = max(times.Min, m.floors.Readings)
+	var expected, actual []testReading
+	var missingCount int
+	for _, field := range selection.Fields {
+		for _, reading := range m.listReadings(nameSeries(names, selection.Source, field), times, m.floors.Readings) {
+			if reading.value.Kind == row.KindString {
+				expected = append(expected, reading)
+			} else if rollup.IsNumeric(reading.value.Kind, reading.value.Bits) {
+				missingCount++
+			}
+		}
+	}
+	err := reader.Scan(selection, times, &Scanner{
+		MaxWidth: segment.Day, NeedsStrings: true,
+		VisitReadings: func(field row.FieldIndex, timestamps []int64, values *codec.Column, start, end int) error {
+			for index := start; index < end; index++ {
+				if value := values.Value(index); value.Kind == row.KindString {
+					actual = append(actual, testReading{nameSeries(names, selection.Source, field), timestamps[index], cloneValue(value)})
+				} else if rollup.IsNumeric(value.Kind, value.Bits) {
+					missingCount--
+				}
+			}
+			return nil
+		},
+		VisitRecords: func(_ row.FieldIndex, records []rollup.Record) (int, error) {
+			for i := range records {
+				missingCount -= int(records[i].Count)
+			}
+			return len(records), nil
+		},
+	})
+	if err == nil && missingCount != 0 {
+		err = fmt.Errorf("Scan(%v, %v) with strings lacks %d numbers, expected 0", selection, times, missingCount)
+	}
+	return cmp.Or(err, compareReadings(fmt.Sprintf("Scan(%v, %v) of strings", selection, times), actual, expected))
 }
 
 // checkRecord compares the gap, the integrals and the directions of a record with those of the model's readings.

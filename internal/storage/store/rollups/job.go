@@ -101,7 +101,7 @@ func (j *job) beginOutput(level segment.Level, days row.TimeRange, tileBytes int
 		return err
 	}
 	output := &outputFile{number: number, file: file}
-	output.writer.UsesColumns = j.planner.Format.Allows(topology.Format6)
+	output.writer.IsVersion2 = j.planner.Format.Allows(topology.Format6)
 	output.writer.Reset(j.space.Track(file), segment.RollupHeader{Level: level, Index: j.version.Durable.Index, Days: days}, tileBytes)
 	j.outputs[level] = output
 	return nil

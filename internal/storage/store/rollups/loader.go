@@ -168,7 +168,9 @@ func applyDeletion(records []rollup.Record, deleted row.TimeRange) {
 		if !deleted.Overlaps(times) {
 			continue
 		}
+		isNumericDay := record.IsNumericDay
 		*record = rollup.MakeMarker(times.Min, record.Depth)
+		record.IsNumericDay = isNumericDay
 		if segment.Intersect(times, deleted) != times {
 			record.IsStale = true
 			record.LastTimestamp = times.Max

@@ -28,6 +28,8 @@ type Scanner struct {
 	MaxWidth int64
 	// Omitted lists the fields of the records that may be left zero. Without rollup.FieldIntegrals in it, VisitRecords also receives terminators.
 	Omitted rollup.Fields
+	// NeedsStrings means that VisitReadings must receive every retained string, so records are offered only for days without one.
+	NeedsStrings bool
 	// FindNext, unless nil, returns the least timestamp from the given one on that is of use. The scanner must
 	// discard the data that it receives for the timestamps in between, which may have been overwritten.
 	FindNext func(from int64) int64
@@ -45,6 +47,10 @@ type Reader struct {
 	cursors fileCursors
 	walkers [segment.LevelCount]levelWalker
 	stale   [segment.LevelCount]segment.TimeSet // The whole buckets whose derived records are outdated.
+
+	// Scratch memory of sendWithStrings.
+	dayRecords  []rollup.Record
+	numericDays segment.TimeSet
 
 	hidden         hiddenSink
 	expiredRecords []rollup.Record
@@ -90,10 +96,13 @@ func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner 
 	usesRollups, err := r.beginScan(selection, times, scanner)
 	for i := 0; i < len(selection.Fields) && err == nil; i++ {
 		scanner.field = selection.Fields[i]
-		if usesRollups {
-			err = r.sendThroughRollups(times, scanner)
-		} else {
+		switch {
+		case !usesRollups:
 			err = r.sendBase(times, scanner)
+		case scanner.NeedsStrings:
+			err = r.sendWithStrings(times, scanner)
+		default:
+			err = r.sendThroughRollups(times, scanner)
 		}
 	}
 	return err

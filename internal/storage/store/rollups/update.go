@@ -29,6 +29,8 @@ type updater struct {
 
 	unreadDays segment.TimeSet // Those whose records could not be computed for lack of an object.
 
+	stringDays segment.TimeSet // Those of the recomputed days on which the current series may have a string.
+
 	days, input, dirty, finerDirty segment.TimeSet
 	oldDays, old                   []rollup.Record
 	finer, output, scratch         []rollup.Record
@@ -152,8 +154,12 @@ func (u *updater) updateSeries(field row.FieldIndex, newDepth uint8) error {
 			if old.depth == finestDepth || !old.exists && depth == finestDepth {
 				u.input = append(u.input[:0], u.modified.SkipTo(run.Min)...).Clip(run)
 			}
+			u.stringDays = u.stringDays[:0]
 			if old.depth == finestDepth {
 				u.dirty = append(u.dirty[:0], u.input...)
+				if !old.isNumeric { // The buckets that are not recomputed may have strings.
+					u.stringDays = append(u.stringDays, run)
+				}
 			}
 			if err := u.invalidateUnreadDays(run, u.recomputeLevels(field, depth)); err != nil {
 				return err
@@ -183,13 +189,13 @@ func (u *updater) visitBatches(field row.FieldIndex, visit func(batch row.TimeRa
 
 // storedDay describes the day record of a series.
 type storedDay struct {
-	exists bool
-	depth  uint8
+	exists, isNumeric bool
+	depth             uint8
 }
 
 func (u *updater) findOldDay(day row.TimeRange) storedDay {
 	if records := selectRecords(u.oldDays, day); len(records) > 0 {
-		return storedDay{exists: true, depth: records[0].Depth}
+		return storedDay{exists: true, isNumeric: records[0].IsNumericDay, depth: records[0].Depth}
 	}
 	return storedDay{}
 }
@@ -203,6 +209,9 @@ func (u *updater) recomputeLevels(field row.FieldIndex, depth uint8) error {
 		if err := u.reader.sendBase(times, &collector.Scanner); err != nil {
 			return err
 		}
+	}
+	for _, day := range collector.builder.StringDays {
+		u.stringDays = u.stringDays.Add(day)
 	}
 	for level := segment.Level(depth); ; level-- {
 		if err := u.writeLevel(level, field, depth); err != nil || level == segment.LevelDay {
@@ -255,6 +264,9 @@ func (u *updater) writeLevel(level segment.Level, field row.FieldIndex, depth ui
 	}
 	markerCount := len(u.output)
 	u.output = overlayRecords(append(u.output, records...), markerCount, width, &u.scratch)
+	if level == segment.LevelDay {
+		u.markStringDays(depth)
+	}
 	for i := range u.output {
 		u.output[i].Depth = depth
 	}
@@ -349,6 +361,7 @@ func (u *updater) rebuildSource(selection catalog.Selection, times row.TimeRange
 		err = u.visitBatches(field, func(batch row.TimeRange) error {
 			u.dirty = append(u.dirty[:0], batch)
 			u.input = append(u.input[:0], batch)
+			u.stringDays = u.stringDays[:0]
 			return cmp.Or(u.recomputeLevels(field, depth), u.ctx.Err())
 		})
 		if err != nil {
