@@ -44,16 +44,24 @@ func roundMantissa(value, power float64) int64 {
 	return 0
 }
 
+// findMantissa is roundMantissa for a reading at a decimal scale. It spares a short decimal of that scale the division.
+func (n Number) findMantissa(scale row.Kind) int64 {
+	if n.Kind == scale && n.Bits+1<<40 < 1<<41 {
+		return int64(n.Bits)
+	}
+	return roundMantissa(n.Float64(), row.PowersOfTen[scale])
+}
+
 // estimateM2Steps returns the sum of the squared offsets from the first reading, which predictM2 leaves to be stored, if
 // the readings other than the first, the last and the extrema are equal. The arithmetic wraps.
-func (r *Record) estimateM2Steps(power float64) (steps int64) {
-	first := roundMantissa(r.First.Float64(), power)
-	last := roundMantissa(r.Last.Float64(), power) - first
+func (r *Record) estimateM2Steps(scale row.Kind) (steps int64) {
+	first := r.First.findMantissa(scale)
+	last := r.Last.findMantissa(scale) - first
 	otherCount := int64(r.Count) - 2
-	otherOffsets := roundMantissa(r.Sum, power) - int64(r.Count)*first - last
+	otherOffsets := roundMantissa(r.Sum, row.PowersOfTen[scale]) - int64(r.Count)*first - last
 	steps = last * last
 	for _, extremum := range [...]Number{r.Min, r.Max} {
-		if offset := roundMantissa(extremum.Float64(), power) - first; offset != 0 && offset != last {
+		if offset := extremum.findMantissa(scale) - first; offset != 0 && offset != last {
 			steps += offset * offset
 			otherOffsets -= offset
 			otherCount--

@@ -75,7 +75,12 @@ func (b *blockReader) readNumbers(stream *numberReader, count int) numberQueue {
 		return numberQueue{}
 	}
 	start := b.values.Len()
-	if err := b.blocks.DecodeValues(&b.values, stream.Bytes(), count); err != nil || slices.Contains(b.values.Kinds[start:], row.KindString) {
+	isValid := b.blocks.DecodeValues(&b.values, stream.Bytes(), count) == nil
+	if isValid {
+		_, maxKind := b.values.FindKindRange(start, start+count)
+		isValid = maxKind < row.KindString
+	}
+	if !isValid {
 		stream.Fail()
 		return numberQueue{kinds: make([]row.Kind, count), bits: make([]uint64, count)}
 	}
@@ -141,8 +146,12 @@ func (d *chunkDecoder) readColumns(records []Record, firstTimestamp int64, times
 	if d.needed&FieldM2 != 0 {
 		m2 := b.readPredicted(&d.streams[streamM2], len(b.multiples))
 		for i, multiple := range b.multiples {
-			record, power := &records[multiple.index], row.PowersOfTen[scales[i]]
-			record.M2 = m2.takeValue(record.predictM2(power), record.estimateM2Steps(power))
+			record := &records[multiple.index]
+			var expectedSteps int64
+			if m2.forms[0] == formDecimalSteps {
+				expectedSteps = record.estimateM2Steps(row.Kind(scales[i]))
+			}
+			record.M2 = m2.takeValue(record.predictM2(row.PowersOfTen[scales[i]]), expectedSteps)
 		}
 	}
 	if d.needed&FieldIntegrals != 0 {

@@ -129,7 +129,7 @@ func (e *columnEncoder) collectValues(record *Record, flags byte, unit uint64) {
 	e.extremumSources = append(e.extremumSources, sources)
 	e.scales = append(e.scales, int64(findScale(e.readingKind)))
 	power := findDecimalPower(e.readingKind)
-	e.m2.addValue(record.M2, record.predictM2(power), record.estimateM2Steps(power))
+	e.m2.addValue(record.M2, record.predictM2(power), record.estimateM2Steps(findScale(e.readingKind)))
 	switch {
 	case hasStoredIntegrals(flags):
 		e.longestGaps = append(e.longestGaps, int64(uint64(record.LongestGap)/unit))
