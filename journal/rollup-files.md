@@ -24,7 +24,7 @@ Energy read every reading, and was impossible once they had expired. Three mecha
 | | **A day's record says which finer levels exist** | Chosen, from 48 rows per bucket. A query by hour on slower data reads segments |
 | Directions | Only declared ones | A default that silently loses wind directions is wrong, so names with `dir`, `yaw`, `heading` or `azimuth` always count |
 | Encoding | The block codec, ten columns | Not measured for this use: an update writes 1 to 6 records per series, and edge records would break its runs |
-| | **Varint streams that a query skips** | Chosen |
+| | **Varint streams that a query skips** | Chosen. Long chunks [later became columns](rollup-columns.md) |
 
 Updates are cheapest on whole merged segments. One that ends within a later merge's inputs would have all its buckets made stale again, so such a merge runs an update first.
 
