@@ -41,6 +41,9 @@ The price: up to 5% of the memory limit, and a client that stops reading keeps w
 | Sending, of all answers | 140, 138, 131 | 98, 95, 93 |
 | Zeroing the new pages | | 11, 11, 11 |
 
+Whole clusters of one program, alternating, for 25 s from the 15th second on, gave 1.75, 1.68 and 1.82 million readings per CPU second before, and 1.89, 1.86 and 1.93 after. The peak memory of a node rose by 180 to 290 MiB.
+The machine was too busy to compare latencies. A fourth pair, 1.77 and 2.03, passed the data check; in its second run the starved nodes refused about 5% of the queries.
+
 The nodes' totals were 530 to 630. A fifth to a quarter of the sending that is left is BBR's pacing timer, which a sender arms more often once it copies nothing.
 With CUBIC on the listener, sending took 67 against 97 and 108 in one run. Set after `accept`, it took 99 against 115. The congestion control remains the operator's choice: selecting one for loopback would help a proxy on the same host, but mostly this benchmark.
 
