@@ -116,7 +116,8 @@ func (w *ChangeArrowWriter) addEvent(event *changepage.Event) error {
 		return nil
 	case changepage.EventDeletion:
 		w.setSeries(event)
-		w.timestamps.setValue(w.rowCount, w.table.scaleBound(event.Times.Min))
+		// pandas reads the least int64 as NaT, and no timestamp compares as being after that.
+		w.timestamps.setValue(w.rowCount, w.table.scaleBound(max(event.Times.Min, math.MinInt64+1)))
 		w.ends.setValue(w.rowCount, w.table.scaleBound(min(event.Times.Max, math.MaxInt64-1)+1))
 	case changepage.EventFloors:
 		w.timestamps.setValue(w.rowCount, w.table.scaleBound(event.RollupsFloor))

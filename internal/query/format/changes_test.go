@@ -2,12 +2,14 @@ package format
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 
 	"github.com/juniper-grid/sensorlog/internal/api/changepage"
@@ -60,6 +62,25 @@ func TestUnboundedDeletionIsNotScaled(t *testing.T) {
 	const expected = `{"type":"deletion","labels":{"__name__":"a"},"start":-9223372036854775808,"end":9223372036854775807}` + "\n"
 	if err != nil || output.String() != expected {
 		t.Fatalf("the output is %s with error %v, expected %s", &output, err, expected)
+	}
+}
+
+func TestUnboundedDeletionInArrowIsNotNaT(t *testing.T) {
+	var page changepage.Encoder
+	page.SetSource(nil)
+	page.AppendDeletion("a", row.AllTime, row.AllTime)
+	var output bytes.Buffer
+	writer := NewChangeArrowWriter(1, collectBytes(&output))
+	if err := errors.Join(writer.WritePage(page.TakePage()), writer.Finish()); err != nil {
+		t.Fatal(err)
+	}
+	reader, err := ipc.NewReader(&output)
+	if err != nil || !reader.Next() {
+		t.Fatalf("the stream has no batch, with error %v", err)
+	}
+	starts := reader.RecordBatch().Column(reader.Schema().FieldIndices("timestamp")[0]).(*array.Timestamp)
+	if start := starts.Value(0); start != math.MinInt64+1 {
+		t.Fatalf("the deletion starts at %d, expected %d", start, math.MinInt64+1)
 	}
 }
 
