@@ -14,7 +14,8 @@ import (
 // TestRepeatedFarmPanelIsReusedUntilAWrite counts bytes, and so guards the text cache's gain without a clock.
 func TestRepeatedFarmPanelIsReusedUntilAWrite(t *testing.T) {
 	runInParallel(t)
-	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1})
+	node := cluster.Nodes[0]
 	var lines strings.Builder
 	for turbine := range 400 {
 		fmt.Fprintf(&lines, "turbine,farm=f,turbine=t%03d sensor_0=0.5", turbine)
@@ -33,16 +34,20 @@ func TestRepeatedFarmPanelIsReusedUntilAWrite(t *testing.T) {
 	expected := readPanel()
 	lastValue := "0.5"
 	for round := range 5 {
-		startBytes := node.ReadMetric(metric)
-		for range repeatCount {
-			if actual := readPanel(); actual != expected {
-				t.Fatalf("round %d: the answer of %d bytes differs from the expected one of %d", round, len(actual), len(expected))
+		// A node that has been refused a huge page requests none for a while.
+		cluster.WaitUntil("the text of equal answers is reused", func() error {
+			startBytes := node.ReadMetric(metric)
+			for range repeatCount {
+				if actual := readPanel(); actual != expected {
+					t.Fatalf("round %d: the answer of %d bytes differs from the expected one of %d", round, len(actual), len(expected))
+				}
 			}
-		}
-		if answerCount := (node.ReadMetric(metric) - startBytes) / float64(len(expected)); answerCount < repeatCount-1.1 {
-			zerocopytest.SkipWithoutPages(t)
-			t.Errorf("round %d: the text of %.1f of %d equal answers was reused, expected that of all but the first", round, answerCount, repeatCount)
-		}
+			if answerCount := (node.ReadMetric(metric) - startBytes) / float64(len(expected)); answerCount < repeatCount-1.1 {
+				zerocopytest.SkipWithoutPages(t)
+				return fmt.Errorf("the text of %.1f of %d equal answers was reused, expected that of all but the first", answerCount, repeatCount)
+			}
+			return nil
+		})
 		// A correction keeps the timestamp and the length of the text.
 		value := fmt.Sprintf("%d.5", round+1)
 		requireWrite(t, node, "", "turbine,farm=f,turbine=t222 sensor_0="+value+" 1000000000\n", http.StatusNoContent)
