@@ -42,6 +42,7 @@ A second model tested the promises on real processes. Both losses below failed a
 | The survivor of a forced recovery on an old disk had lost every object that was since rewritten. One deleted series rewrites all of them | It rebuilds the object from its stub and the blocks of the published replacement |
 | A failing job had its turn again before any other, so a damaged published list stopped all uploads (8 of 26,000 seeds) | The next job starts right after a failure |
 | Replicas without any rollups asked each other for final ones forever, which kept their copy of derived ones from giving up (1 of 26,000 seeds) | They ask only after that copy |
+| `verify` passed a damaged object whose chunks were cached. A backup that met one failed with `unexpected EOF`, and `status` stayed healthy | `verify` first reads each object past the caches. A backup's read records the fault |
 | A listed object that was lost before the leader had its stub kept the local segments, the only copy, from being uploaded again | Such a listing covers nothing |
 
 Listing the replacement itself was rejected: after a merge it covers entries beyond the survivor's log, whose series IDs the survivor assigns anew. The stub has what is needed to cut it: each source's time range and fields.
@@ -78,6 +79,21 @@ Chunks were 128 KiB then.
 - The upload took 8 to 9 s. The stubs have 0.9% of the objects' bytes, and the rollups 5.5%, so three replicas keep 19%.
 - Whole blocks are fetched, so one sensor costs the bytes of its whole turbine. Column reads would take three round trips per block. Neither a year nor the write path has been measured.
 - The last row reads objects although the counts do not. The likely cause is that a sum whose readings nearly cancel is computed again from them.
+
+Thirty days of one turbine are in [the docs](../docs/tiering.md#measurements). They extrapolate to 18 s for a sensor's raw year, against 11 s from local disks, so column reads were not built.
+They would still pay for many sensors over a long range, and for `verify`, which fetch a turbine's blocks again for each sensor once those exceed the cache.
+
+The write path: `bench/run.sh 'sensorlog --shards 4 --scale-down 64 --seal-size 2MiB' --turbines 1000 --rate 1.5e6 --dashboards 33 --query-mix turbine-latest=2,farm-latest=1`, on three nodes of one core,
+with `--after 20s` and SeaweedFS on the client's core. Three alternating runs of 32 s, on a machine with a load average of 150:
+
+| Tiering | Thousand readings per CPU second | Write p99, ms |
+|---|---|---|
+| Off | 802, 702, 822 | 51, 50, 42 |
+| On | 723, 746, 780 | 157, 52, 175 |
+| On, with the store paused | 726, 822, 756 | 53, 138, 130 |
+
+The means are 3% and 1% below those without tiering, well within the noise. The p99 is unexplained, and needs a quiet machine: a paused store uses no CPU, and its runs are as uneven.
+With `--after 0s` and panels of the last hour, two runs cost 16%: each upload then forces a dense merge and a rollup update, and the panels read objects.
 
 **Wrong guess: the shared cache would keep prefetched chunks until their use.** On nodes with 64 MiB, queries squeezed it below 1 MB. One node fetched 50 MB/s from 15 MB of objects, and the final checks of `TestRandomFaults` timed out.
 Each reader now holds its own latest requests, and chunks are 32 KiB.

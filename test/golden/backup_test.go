@@ -34,7 +34,7 @@ func TestGenerateBackup(t *testing.T) {
 
 func TestEarlierBackupsRestore(t *testing.T) {
 	forEachArchive(t, "backup-*.tar.gz", func(t *testing.T, archive string) {
-		directory := t.TempDir()
+		directory, objectDirectory := t.TempDir(), t.TempDir()
 		expected := extractArchive(t, archive, directory)
 		node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Backup: directory}).Nodes[0]
 		token, err := os.ReadFile(filepath.Join(node.DataDirectory, "admin-token"))
@@ -42,6 +42,14 @@ func TestEarlierBackupsRestore(t *testing.T) {
 			requireNoError(t, err)
 		}
 		baseURL := addToken(node.URL, strings.TrimSpace(string(token)))
+		expected.requireReadings(t, baseURL)
+		expected.requireBatchesApplyOnce(t, baseURL)
+
+		t.Log("its segments move to objects")
+		for _, arguments := range [][]string{{"tiering", "set", "file://" + objectDirectory, "--after", "0s"}, {"tiering", "run"}} {
+			_, err := node.Run(append(arguments, "--token", strings.TrimSpace(string(token)))...)
+			requireNoError(t, err)
+		}
 		expected.requireReadings(t, baseURL)
 		expected.requireBatchesApplyOnce(t, baseURL)
 	})

@@ -256,3 +256,25 @@ func TestTieringToDirectories(t *testing.T) {
 		requireReadingCount(t, cluster, reader, "power", turbineCount*readingsPerDay)
 	}
 }
+
+func TestBackupAndVerifyNameADamagedObject(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startTieredCluster(t, "1d")
+	node := cluster.Nodes[0]
+	expectedDigests, sizes := readDigests(t, node), listSegmentFiles(directory) // The caches now hold the objects.
+	flipBytes := func() {
+		for path := range sizes {
+			flipByte(t, path)
+		}
+	}
+	for _, arguments := range [][]string{{"backup", t.TempDir()}, {"verify"}} {
+		flipBytes()
+		if output, err := node.Run(arguments...); err == nil || !strings.Contains(output+err.Error(), "missing or damaged object") {
+			t.Errorf("sensorlog %v: output %q, error %v; expected a failure that names an object", arguments, output, err)
+		}
+		waitForOutput(cluster, node, "missing or damaged objects", "status")
+		flipBytes()
+		requireOutput(t, node, "", "status", "--wait", harness.Timeout.String())
+	}
+	requireDigests(t, node, expectedDigests)
+}

@@ -69,6 +69,7 @@ func testUpgrade(t *testing.T, previousBinary string) {
 					break
 				}
 				requireRefusedCommand(w.t, upgraded, "first upgrade every node", "shard", "add", "1")
+				requireRefusedCommand(w.t, upgraded, "first upgrade every node", "tiering", "set", "file://"+w.t.TempDir())
 				for index, node := range w.cluster.Nodes {
 					if index > upgradedIndex {
 						w.cluster.SetBinary(previousBinary)
@@ -91,6 +92,7 @@ func testUpgrade(t *testing.T, previousBinary string) {
 			runInParallel(t)
 			options := newCompactingOptions()
 			options.Binary = previousBinary
+			objectDirectory := t.TempDir() // It is removed after the nodes have stopped.
 			cluster := harness.Start(t, options)
 			w, dashboards := startWorkload(t, cluster, load.Options{}), startDashboards(t, cluster, dashboard.Options{OmitsReports: true})
 			backups := newBackups(w, dashboards)
@@ -102,8 +104,13 @@ func testUpgrade(t *testing.T, previousBinary string) {
 			cluster.WaitUntilReady()
 			waitForStatusText(cluster, cluster.Nodes[0], fmt.Sprintf("Format version %d", topology.NewestFormat))
 			waitForIncrease(cluster, cluster.Nodes[0], compactionBytesMetric, 10e6)
+			hasTiering := name == "all nodes after a crash" // The other variant already takes longest.
+			if hasTiering {                                 // The segments of both releases move to objects.
+				runUntilSuccess(cluster, cluster.Nodes[0], "tiering", "set", "file://"+objectDirectory, "--after", "0s")
+				runUntilSuccess(cluster, cluster.Nodes[0], "tiering", "run")
+			}
 			backups.startBackup()
-			backups.verifyRestores(false)
+			backups.verifyRestores(hasTiering)
 			finishDashboards(t, cluster, dashboards)
 			w.finishAndVerify()
 		})

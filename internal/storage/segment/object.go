@@ -82,6 +82,19 @@ func (f *File) readObjectPages(ctx context.Context, firstPage, endPage int64) ([
 	return pages, err
 }
 
+// VerifyObject reads the pages of a stub's object that hold [offset, end), past all caches, and calls onProgress after each request.
+func (f *File) VerifyObject(ctx context.Context, offset, end int64, onProgress func()) error {
+	const requestPages = maxRequestChunks * chunkPages
+	endPage := (min(end, f.Listing.Object.Size) + pageBytes - 1) / pageBytes
+	for page := offset / pageBytes; page < endPage; page += requestPages {
+		if _, err := f.readObjectPages(ctx, page, min(endPage, page+requestPages)); err != nil {
+			return err
+		}
+		onProgress()
+	}
+	return nil
+}
+
 // ProbeObject reads the pages of a stub's object that have failed, or else its last page.
 func (f *File) ProbeObject(ctx context.Context) error {
 	lastPage := (f.Listing.Object.Size - 1) / pageBytes

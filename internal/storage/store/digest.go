@@ -65,6 +65,13 @@ func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint
 	if damage, err := s.store.versions.ReportMissingFiles(s.state.Version); damage != nil || err != nil {
 		return Digest{}, cmp.Or(damage, err)
 	}
+	for _, stored := range s.state.Version.Segments { // The reads below may find an object's chunks in the cache.
+		if stored.IsStub() {
+			if err := stored.VerifyObject(ctx, 0, stored.DataBytes(), func() { progressCount.Add(1) }); err != nil {
+				return Digest{}, err
+			}
+		}
+	}
 	var digest Digest
 	var selection catalog.Selection
 	reader := s.NewReader()

@@ -129,7 +129,7 @@ func (s *Snapshot) PinSegments(ctx context.Context) []*PinnedSegment {
 	for rank, stored := range manifest.SortByFirst(s.state.Version.Segments) {
 		pinned[rank] = s.store.pinSegment(stored)
 		if stored.IsStub() {
-			pinned[rank].file = s.store.shared.cache.OpenObject(ctx, stored.Listing)
+			pinned[rank].file, pinned[rank].objectCtx = s.store.shared.cache.OpenObject(ctx, stored.Listing), ctx
 			pinned[rank].descriptor.Files = []FileInfo{FileInfo(stored.Listing.Object)}
 		}
 	}

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
@@ -103,7 +105,8 @@ func DecodeDescriptor(encoded []byte) (Descriptor, error) {
 type PinnedSegment struct {
 	store      *Store
 	stored     *manifest.StoredFile
-	file       *segment.File // That of stored, or its object.
+	file       *segment.File   // That of stored, or its object.
+	objectCtx  context.Context // Nil unless file is an object.
 	descriptor Descriptor
 }
 
@@ -180,8 +183,11 @@ func (p *PinnedSegment) Listing() *segment.Listing { return p.file.Listing }
 // CopyStubBody writes the body of a stub to dst.
 func (p *PinnedSegment) CopyStubBody(dst io.Writer) error { return p.file.CopyStubBody(dst) }
 
-// CheckDamage returns an ErrCorruption if a read of the file has found damage.
+// CheckDamage returns an ErrCorruption if a read of the file has found damage, and an ErrObject for a lost object.
 func (p *PinnedSegment) CheckDamage() error {
+	if p.objectCtx != nil {
+		return p.stored.ObjectFault()
+	}
 	if p.file.Damaged() {
 		return p.store.addDamageRemedy(fmt.Errorf("file %s: %w: it awaits a repair from another replica; see sensorlog status", p.stored.Path(), ErrCorruption))
 	}
@@ -194,7 +200,11 @@ func (p *PinnedSegment) ReadFile(file int, offset int64, dst []byte) (int, error
 	if file != 0 {
 		return 0, fmt.Errorf("file index %d is out of range: the segment has one file", file)
 	}
-	return p.file.ReadVerified(dst, offset)
+	count, err := p.file.ReadVerified(dst, offset)
+	if p.objectCtx != nil && errors.Is(err, segment.ErrObjectLost) { // A read through the stub records the fault.
+		_ = p.stored.VerifyObject(p.objectCtx, offset, offset+int64(len(dst)), func() {})
+	}
+	return count, err
 }
 
 // Release unpins the segment. Further calls do nothing.
