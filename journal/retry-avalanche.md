@@ -117,3 +117,4 @@ A slot of the write window is provisional until its body has been read, and expi
 
 **96 nodes on three cores, from an empty cluster into 4.1 M/s,** acknowledged 2% before these changes and under 1% after them with 1,000 dashboards, and 22% without dashboards (one run each, the last with the smaller ballast).
 The nodes took 28 to 48 s to start. First touches were up to 27% of a core, the monitor threads 11 to 15%, and a call of the directory took half a second. That run needs a quiet machine before it says anything about dashboards.
+A third of it (32 nodes on two cores, 10,000 turbines and 330 dashboards) acknowledged 74 and 110% of the offered rate in seconds 21 to 40, against 1 and 86% side by side before these changes. In no run was the p99 normal after 40 s.
