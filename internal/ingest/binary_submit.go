@@ -246,8 +246,8 @@ var binaryOutcomes = [...]binarywrite.Outcome{
 	replica.Conflict:   binarywrite.Conflict,
 	replica.StaleEpoch: binarywrite.StaleEpoch,
 	replica.Invalid:    binarywrite.Invalid,
-	replica.Forbidden:  binarywrite.Invalid,
-	replica.Dropped:    binarywrite.StaleEpoch, // The client forgets the shard's IDs, also if the epoch is the same.
+	replica.Forbidden:  binarywrite.Unavailable, // The retry gets 403 from checkFarms.
+	replica.Dropped:    binarywrite.StaleEpoch,  // The client forgets the shard's IDs, also if the epoch is the same.
 }
 
 // encodeBinaryResults also leaves in readingCount only the readings of the parts that it acknowledges.

@@ -30,9 +30,11 @@ func (t *outcomeTally) addPart(part *replica.Part) {
 		t.mayTakeEffect = true
 	case replica.Conflict:
 		keepFirst(&t.conflict, part)
-	case replica.Invalid, replica.Forbidden: // The latter follows checkFarms only if another farm has taken a new turbine meanwhile.
+	case replica.Invalid:
 		keepFirst(&t.invalid, part)
 	case replica.Rejected, replica.StaleEpoch, replica.SeriesLimit, replica.Expired, replica.Dropped:
+		keepFirst(&t.temporary, part)
+	case replica.Forbidden: // Another farm has taken a turbine since checkFarms. Other parts may be stored, so only the retry gets 403.
 		keepFirst(&t.temporary, part)
 	default:
 		t.mayTakeEffect = true

@@ -40,6 +40,7 @@ type proposal struct {
 	// reservedBytes is the memory that the series which data defines may take, and reservedSeriesCount bounds their number.
 	reservedBytes       int64
 	reservedSeriesCount int
+	farmClaims          store.FarmClaims
 }
 
 // countOmissions returns the number of rows that the sender has omitted from p, which is a valid batch.
@@ -71,6 +72,8 @@ type waiter struct {
 	isOriginal          bool
 	reservedBytes       int64 // Its part of seriesMemory.reservedBytes.
 	reservedSeriesCount int   // Its part of group.reservedSeriesCount.
+	// farmClaims are those of the entry, which the catalog lacks until index is applied.
+	farmClaims store.FarmClaims
 }
 
 // proposalHandler validates, deduplicates and appends the commands that are proposed to this node's leaders, and answers them.
@@ -274,7 +277,7 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 		err = g.store.CheckIDs(header, rows, p.NameChecksum, p.SchemaChecksum, g.deletions.pendingDrops)
 	}
 	if err == nil && p.Scope != "" {
-		err = g.store.CheckScope(header, rows, p.Scope)
+		p.farmClaims, err = g.store.CheckScope(header, rows, p.Scope)
 	}
 	switch {
 	case errors.Is(err, store.ErrOtherFarm):
@@ -285,6 +288,8 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 		h.answer(g, p, Invalid, []byte(err.Error()))
 	case g.lacksFloor(row.ParseOmissions(command).RequiredFloor):
 		h.answer(g, p, frame.NotReady, []byte("the shard has not logged the retention floor yet"))
+	case len(p.farmClaims) > 0 && slices.ContainsFunc(g.waiters, func(w waiter) bool { return w.farmClaims.Contradicts(p.farmClaims) }):
+		h.answer(g, p, frame.NotReady, []byte("an uncommitted batch gives a new turbine another farm"))
 	case header.HasNamedRows && g.deletions.holdsNamedRows:
 		h.answer(g, p, frame.NotReady, []byte("new series are waiting for a deletion"))
 	default:
@@ -294,7 +299,7 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 
 // answerScopeCheck answers a lookup that asks only whether p.Scope permits its sources.
 func (h *proposalHandler) answerScopeCheck(g *group, p *proposal, header row.BatchHeader, rows []byte) {
-	if err := g.store.CheckScope(header, rows, p.Scope); err != nil {
+	if _, err := g.store.CheckScope(header, rows, p.Scope); err != nil {
 		h.answer(g, p, Forbidden, []byte(err.Error()))
 		return
 	}
@@ -462,6 +467,7 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 	g.waiters = append(g.waiters, waiter{
 		origin: p.origin, attempt: p.Attempt, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true, reservedBytes: p.reservedBytes,
 		reservedSeriesCount: p.reservedSeriesCount,
+		farmClaims:          p.farmClaims,
 		isPartial:           header.HasID && p.countOmissions() > 0,
 	})
 	h.queueAdvance(g)

@@ -14,12 +14,28 @@ import (
 // ErrOtherFarm refuses a batch of a scoped writer that would attach a turbine to another farm.
 var ErrOtherFarm = errors.New("a token with a scope cannot attach it to a further one")
 
+// FarmClaims holds the farm that a batch gives to each turbine that has none yet.
+type FarmClaims map[string]string
+
+// Contradicts reports whether c and other give one turbine different farms.
+func (c FarmClaims) Contradicts(other FarmClaims) bool {
+	if len(other) < len(c) {
+		c, other = other, c
+	}
+	for turbine, farm := range c {
+		if otherFarm, isClaimed := other[turbine]; isClaimed && otherFarm != farm {
+			return true
+		}
+	}
+	return false
+}
+
 // CheckScope examines what only the shard knows about a batch that CheckIDs has accepted. It returns ErrOtherFarm, or ErrStaleIDs
 // if a client's IDs name a series outside the scope that scopeKey encodes, so that the client cannot tell those from undefined IDs.
-func (s *Store) CheckScope(header row.BatchHeader, rows []byte, scopeKey string) error {
+func (s *Store) CheckScope(header row.BatchHeader, rows []byte, scopeKey string) (FarmClaims, error) {
 	permitted, err := scope.Decode(scopeKey)
 	if permitted == nil {
-		return err
+		return nil, err
 	}
 	names, layout := s.catalog.Load(), s.shared.options.Layout
 	farms := farmCheck{names: names, permitted: permitted, shardKey: layout.ShardKey, farmKey: scope.FindFarmKey(layout)}
@@ -33,7 +49,7 @@ func (s *Store) CheckScope(header row.BatchHeader, rows []byte, scopeKey string)
 			err = ErrStaleIDs
 		}
 	}
-	return err
+	return farms.claims, err
 }
 
 // containsRow reports whether permitted has every series of a numbered row.
@@ -57,6 +73,7 @@ type farmCheck struct {
 	shardKey, farmKey string
 	// farmsByTurbine holds the farms that a turbine may have. An empty set permits any.
 	farmsByTurbine map[string]map[string]bool
+	claims         FarmClaims
 }
 
 // checkSource accepts a source key if its turbine has no farm yet, has that of the key, or has one that the writer may write.
@@ -68,9 +85,12 @@ func (c *farmCheck) checkSource(key []byte) error {
 	farms, isKnown := c.farmsByTurbine[string(turbine)]
 	if !isKnown {
 		if c.farmsByTurbine == nil {
-			c.farmsByTurbine = map[string]map[string]bool{}
+			c.farmsByTurbine, c.claims = map[string]map[string]bool{}, FarmClaims{}
 		}
-		farms = c.listPermittedFarms(string(turbine))
+		var hasFarm bool
+		if farms, hasFarm = c.listPermittedFarms(string(turbine)); !hasFarm {
+			c.claims[string(turbine)] = string(farm)
+		}
 		c.farmsByTurbine[string(turbine)] = farms
 	}
 	if len(farms) > 0 && !farms[string(farm)] {
@@ -79,14 +99,14 @@ func (c *farmCheck) checkSource(key []byte) error {
 	return nil
 }
 
-func (c *farmCheck) listPermittedFarms(turbine string) (farms map[string]bool) {
+func (c *farmCheck) listPermittedFarms(turbine string) (farms map[string]bool, hasFarm bool) {
 	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, c.shardKey, turbine)}
 	c.names.Select([][]*labels.Matcher{selector}, func(selection catalog.Selection) bool {
 		key := c.names.SourceKey(selection.Source)
 		switch farm := row.FindLabel(key, c.farmKey); {
 		case len(farm) == 0:
 		case c.permitted.OverlapsSource(key):
-			farms = nil
+			farms, hasFarm = nil, true
 			return false
 		case farms == nil:
 			farms = map[string]bool{string(farm): true}
@@ -95,5 +115,5 @@ func (c *farmCheck) listPermittedFarms(turbine string) (farms map[string]bool) {
 		}
 		return true
 	})
-	return farms
+	return farms, hasFarm || farms != nil
 }
