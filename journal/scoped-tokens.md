@@ -55,3 +55,9 @@ and all queries with one token of the scope `{farm!="f99999"}`.
 | In the garbage collector's workers | 0.26% | 0.88% |
 
 The runs vary far more than 3%, so only the profile bounds the cost, at about 0.7%. Dashboards with different scopes share no executions; that was not measured.
+
+## Faults that an independent test found
+
+- Two farms that first wrote one turbine at once both got it, in 5 of 20 tries, because the leader checked only its catalog. A batch now waits for an uncommitted one that gives the turbine another farm: 0 of 20.
+- If only the append found the other farm, as for a cached ID of a deleted and resold turbine, the answer was 400. The client then discarded valid lines that were not stored. It is now 503, since other shards may have stored theirs, and the retry gets 403.
+- The change feed's `floor` event listed every `--keep` selector, and so other farms' names. It now uses the filter of `/api/v1/retention`.

@@ -198,7 +198,11 @@ func (f *feed) runRound(ctx context.Context, round *plan.FeedRound) (roundResult
 	slices.Sort(result.keep)
 	keepHash := hashKeep(result.keep)
 	if result.floors.Raise(previous) != previous || keepHash != f.cursor.keepHash && result.floors != segment.NoFloors {
-		f.output.AppendFloors(result.floors.Readings, result.floors.Rollups, result.keep...)
+		keep, err := f.service.SelectVisibleSelectors(ctx, result.keep, f.Selectors)
+		if err != nil {
+			return result, err
+		}
+		f.output.AppendFloors(result.floors.Readings, result.floors.Rollups, keep...)
 		if err := f.sendEvents(f.output.TakePage()); err != nil {
 			return result, err
 		}

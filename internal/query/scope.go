@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // maxRestrictedBytes bounds the selectors of a request once each is combined with each selector of its scope.
@@ -37,4 +40,25 @@ func restrictPlan(ctx context.Context, p *plan.Plan) (err error) {
 	}
 	p.Request, err = RestrictRequest(ctx, p.Request)
 	return err
+}
+
+// SelectVisibleSelectors returns those of texts that the token of ctx may see. With a scope, each must match one of
+// its series that also matches one of within, of which an empty list means all.
+func (s *Service) SelectVisibleSelectors(ctx context.Context, texts []string, within [][]*labels.Matcher) (visible []string, err error) {
+	if scope.FromContext(ctx) == nil {
+		return texts, nil
+	}
+	for _, text := range texts {
+		selectors, err := ParseSelectors([]string{text})
+		if err != nil {
+			return nil, err
+		}
+		names, err := s.LabelNames(ctx, Request{Selectors: scope.New(selectors).Restrict(within), Range: row.AllTime})
+		if err != nil {
+			return nil, err
+		} else if len(names) > 0 {
+			visible = append(visible, text)
+		}
+	}
+	return visible, nil
 }

@@ -90,3 +90,22 @@ func TestChangeFeedKeepsToItsToken(t *testing.T) {
 	node.Stop()
 	requireAbortedFeed(t, stopped, "the node is stopping")
 }
+
+func TestFloorEventOmitsTheKeptSelectorsOfOtherScopes(t *testing.T) {
+	f := startClusterWithAdmin(t, harness.Options{Nodes: 1, Shards: 2})
+	token := f.createScopedToken(`{farm="f1"}`)
+	f.requireAnswer(http.StatusNoContent, f.admin, "POST /write", "m,farm=f1,turbine=t1 own_event=1\nm,farm=hidden,turbine=t2 event=1")
+	f.runUntilSuccess(f.Nodes[0], "retention", "set", "--readings", "5d", "--rollups", "1y", "--keep", "own_event", "--keep", `{farm="hidden"}`, "--confirm", "--token", f.admin)
+	readFeed := func(token string) string {
+		return f.requireAnswer(http.StatusOK, token, "GET /api/v1/changes?cursor=snapshot&"+matchAll, "")
+	}
+	f.WaitUntil("the admin's floor event has both selectors", func() error {
+		if answer := readFeed(f.admin); !regexp.MustCompile(`"keep":\["own_event",.*hidden`).MatchString(answer) {
+			return errors.New(answer)
+		}
+		return nil
+	})
+	if answer := readFeed(token); strings.Contains(answer, "hidden") || !strings.Contains(answer, `"keep":["own_event"]`) {
+		t.Fatalf("the answer is\n%s\nexpected only the selector own_event", answer)
+	}
+}

@@ -10,7 +10,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/query"
-	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // scopedPaths lists the paths whose handlers apply the scope in their request's context. Every other route refuses a scoped token.
@@ -62,31 +61,14 @@ func restrictRetention(ctx context.Context, status retention.Status, queries *qu
 	if scope.FromContext(ctx) == nil {
 		return status, nil
 	}
-	directions, err := selectVisibleSelectors(ctx, status.Directions[1:], queries)
+	directions, err := queries.SelectVisibleSelectors(ctx, status.Directions[1:], nil)
 	if err != nil {
 		return retention.Status{}, err
 	}
-	kept, err := selectVisibleSelectors(ctx, status.Keep, queries)
+	kept, err := queries.SelectVisibleSelectors(ctx, status.Keep, nil)
 	return retention.Status{
 		Keep:     kept,
 		Readings: status.Readings, Rollups: status.Rollups, DirectionNames: status.DirectionNames, Applied: status.Applied,
 		Directions: slices.Concat(status.Directions[:1], directions), // The first is the rule by name.
 	}, err
-}
-
-// selectVisibleSelectors returns those of texts that match a series in the scope of ctx.
-func selectVisibleSelectors(ctx context.Context, texts []string, queries *query.Service) (visible []string, err error) {
-	for _, text := range texts {
-		selectors, err := query.ParseSelectors([]string{text})
-		if err != nil {
-			return nil, err
-		}
-		names, err := queries.LabelNames(ctx, query.Request{Selectors: selectors, Range: row.AllTime})
-		if err != nil {
-			return nil, err
-		} else if len(names) > 0 {
-			visible = append(visible, text)
-		}
-	}
-	return visible, nil
 }
