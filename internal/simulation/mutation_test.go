@@ -41,7 +41,11 @@ func TestMutantsAreDetected(t *testing.T) {
 			t.Parallel()
 			overlay := writeOverlay(t, m.substitutions)
 			if packageName, test, ok := strings.Cut(m.script, "."); ok {
-				output := runMutant(t, overlay, packageName, test)
+				var flags []string
+				if packageName == "simulation" { // The script may be a search over seeds, of which one failure is enough.
+					flags = []string{"-max-failures=1"}
+				}
+				output := runMutant(t, overlay, packageName, test, flags...)
 				if !strings.Contains(output, "--- FAIL: "+test) {
 					t.Errorf("%s did not fail:\n%s", m.script, output)
 				} else if failure := seedFailure.FindString(output); failure != "" {
