@@ -55,6 +55,8 @@ const (
 	ChangeFloor
 	// ChangeCursor has the Cursor that continues the feed after the preceding changes. Store it once those are processed.
 	ChangeCursor
+	// ChangeExpiry says that retention has removed the series' readings before End, although a selector keeps it.
+	ChangeExpiry
 )
 
 // Change is one event of the feed. Applied in order, the changes give the stored state. They may repeat.
@@ -191,6 +193,10 @@ func (r *changeReader) yieldEvent(event *changepage.Event) error {
 	case changepage.EventDeletion:
 		change := r.describeSeries(ChangeDeletion, event)
 		change.Time, change.End = time.Unix(0, event.Times.Min), time.Unix(0, event.Times.Max).Add(time.Nanosecond)
+		isContinued = r.yield(change, nil)
+	case changepage.EventExpiry:
+		change := r.describeSeries(ChangeExpiry, event)
+		change.Time, change.End = time.Unix(0, math.MinInt64), time.Unix(0, event.ReadingsFloor)
 		isContinued = r.yield(change, nil)
 	case changepage.EventFloors:
 		isContinued = r.yield(Change{

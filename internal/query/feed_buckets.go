@@ -70,6 +70,9 @@ func (r *bucketReporter) flushPage() error {
 }
 
 func (r *bucketReporter) convertEvent(event *changepage.Event) error {
+	if event.Type == changepage.EventExpiry { // The rollups remain.
+		return nil
+	}
 	if event.Type == changepage.EventReadings {
 		if err := r.listWrittenBuckets(event); err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 )
 
 const feedDay = int64(24 * time.Hour)
@@ -81,6 +82,11 @@ func (c *feedCopy) applyEvent(event *changepage.Event) {
 	case changepage.EventFloors:
 		maps.DeleteFunc(c.readings, func(reading feedReading, _ string) bool { return reading.timestamp < event.ReadingsFloor })
 		c.log = append(c.log, fmt.Sprint("floor ", event.ReadingsFloor/feedDay))
+	case changepage.EventExpiry:
+		maps.DeleteFunc(c.readings, func(reading feedReading, _ string) bool {
+			return reading.series == series && reading.timestamp < event.ReadingsFloor
+		})
+		c.log = append(c.log, fmt.Sprintf("expiry of %s before day %d", series, event.ReadingsFloor/feedDay))
 	case changepage.EventChanged:
 		for _, start := range event.Timestamps {
 			c.log = append(c.log, fmt.Sprintf("%s day %d", series, start/feedDay))
@@ -247,6 +253,41 @@ func TestSnapshotResumesWithinASegment(t *testing.T) {
 	}
 	subscriber.Follows = false
 	subscriber.requireStoredState(t, cluster.Services[0])
+}
+
+// TestFeedExpiresSeriesThatWereKeptTooLate adds a selector while the subscriber is away, so no floor event covers its series.
+func TestFeedExpiresSeriesThatWereKeptTooLate(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	writeFeedValue(cluster, "t1", "power", 2*feedDay, 1)
+	writeFeedValue(cluster, "t1", "power", 6*feedDay, 1)
+	writeFeedValue(cluster, "t1", "pitch", 2*feedDay, 1)
+	subscriber := newFeedCopy(t, query.CursorSnapshot, "power")
+	subscriber.requireStoredState(t, cluster.Services[0])
+	cluster.ApplyEverywhere(store.EncodeRetention(5*feedDay, feedDay))
+	cluster.ApplyEverywhere(store.EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{`{turbine="t1"}`}}))
+	subscriber.requireEvents(t, cluster.Services[0], "expiry of t1/power before day 5", "floor 1")
+	subscriber.requireStoredState(t, cluster.Services[0])
+	writeFeedValue(cluster, "t1", "power", 7*feedDay, 1)
+	subscriber.requireEvents(t, cluster.Services[0], fmt.Sprintf("t1/power %d = 1i", 7*feedDay))
+}
+
+func TestFeedExpiresADroppedSeriesThatIsKeptLater(t *testing.T) {
+	for _, isCompacted := range []bool{false, true} {
+		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+		for _, day := range []int64{2, 6} {
+			cluster.Write(querytest.MakeKey("turbine", "t1"), day*feedDay, row.NamedField{Name: "event", Value: row.StringValue([]byte("stop"))})
+		}
+		subscriber := newFeedCopy(t, query.CursorSnapshot, "event")
+		subscriber.requireStoredState(t, cluster.Services[0])
+		cluster.ApplyEverywhere(store.EncodeRetention(5*feedDay, feedDay))
+		cluster.Delete("event", row.TimeRange{Min: 5 * feedDay, Max: math.MaxInt64})
+		cluster.ApplyEverywhere(store.EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{"event"}}))
+		if isCompacted {
+			cluster.Compact()
+		}
+		subscriber.requireEvents(t, cluster.Services[0], "deletion of t1/event", "expiry of t1/event before day 5", "floor 1")
+		subscriber.requireStoredState(t, cluster.Services[0])
+	}
 }
 
 func TestFeedListsChangedBuckets(t *testing.T) {

@@ -138,6 +138,9 @@ func (s *Subscriber) applyChange(change *client.Change) {
 	case client.ChangeDeletion:
 		s.counts["deletion"]++
 		s.copied.removeRange(formatSeries(change.Labels()), change.Time, change.End)
+	case client.ChangeExpiry:
+		s.counts["expiry"]++
+		s.copied.removeRange(formatSeries(change.Labels()), change.Time, change.End)
 	case client.ChangeFloor:
 		s.counts["floor"]++
 		kept, err := parser.NewParser(parser.Options{}).ParseMetricSelectors(change.Keep)

@@ -22,6 +22,7 @@ const (
 	EventFloors
 	EventCursor
 	EventError
+	EventExpiry
 )
 
 // Event is one change. Its slices are valid only during the visitor's call.
@@ -34,6 +35,7 @@ type Event struct {
 	// Times is the range of an EventDeletion. StoredTimes is the part of it in which the shard has held data, and may be empty.
 	Times, StoredTimes row.TimeRange
 	// ReadingsFloor holds for every series, and OtherReadingsFloor for those that match none of the selectors Keep.
+	// An EventExpiry has only the ReadingsFloor of its series.
 	ReadingsFloor, RollupsFloor, OtherReadingsFloor int64
 	Keep                                            []string
 	Text                                            []byte // The cursor, or the message of an EventError.
@@ -113,6 +115,12 @@ func (d *Decoder) decodeRecord(recordType RecordType, decoder *wire.Decoder) (is
 		}
 		event.Times = row.TimeRange{Min: event.Timestamps[0], Max: event.Timestamps[1]}
 		event.StoredTimes = row.TimeRange{Min: event.Timestamps[2], Max: event.Timestamps[3]}
+	case recordExpiry:
+		if d.decodeTimestamps(EventExpiry, decoder); len(event.Timestamps) != 1 {
+			decoder.Fail()
+			break
+		}
+		event.ReadingsFloor = event.Timestamps[0]
 	case recordChanged:
 		d.decodeTimestamps(EventChanged, decoder)
 	case recordFloors:

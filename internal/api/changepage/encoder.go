@@ -25,6 +25,7 @@ const (
 	recordFloors
 	recordCursor
 	recordError
+	recordExpiry // The readings floor of one series.
 )
 
 const (
@@ -118,6 +119,12 @@ func (e *Encoder) AppendReadings(name string, timestamps []int64, getValue func(
 func (e *Encoder) AppendDeletion(name string, times, stored row.TimeRange) {
 	e.payload = e.beginPayload(name, []int64{times.Min, times.Max, max(times.Min, stored.Min), min(times.Max, stored.Max)})
 	e.appendSeriesRecord(recordDeletion, e.payload)
+}
+
+// AppendExpiry appends the readings floor of one series.
+func (e *Encoder) AppendExpiry(name string, floor int64) {
+	e.payload = e.beginPayload(name, []int64{floor})
+	e.appendSeriesRecord(recordExpiry, e.payload)
 }
 
 // AppendChanged appends the starts of the changed buckets of one series.

@@ -34,9 +34,11 @@ type changeSender struct {
 	output   changepage.Encoder
 	position plan.FeedPosition
 	selected *feedSelections // Nil until the shard needs them.
-	filter   *scope.Scope    // The plan's selectors, for series that no catalog has. Nil until a deletion needs it.
-	spent    int
-	report   []byte // Scratch memory.
+	filter   *scope.Scope    // The plan's selectors, for series that no catalog has. Nil until selectsSeries needs it.
+	// hasNewKeep means that the selectors of kept series have changed since the position.
+	hasNewKeep bool
+	spent      int
+	report     []byte // Scratch memory.
 }
 
 // sendChanges sends some events after the round's position, and then the shard's report.
@@ -52,11 +54,19 @@ func (s *changeSender) sendChanges(task *shardTask) (err error) {
 	s.position.Epoch, s.position.DeletionIndex = epoch, end
 	s.position.Times = segment.Union(s.position.Times, s.snapshot.BoundTimesAfter(previous))
 	retained := s.executor.feedMemtables.retain(task.shard, s.snapshot, s.executor.MemtableRetention)
+	declaration := s.snapshot.KeepDeclaration()
+	s.hasNewKeep = declaration.Version != s.position.KeepVersion
+	if previous < end { // Otherwise a renewed snapshot is ahead of the position, and the next round sends the floors.
+		s.position.KeepVersion = declaration.Version
+	}
 	if round.IsProbe || !isInLog {
 		s.position.AdvanceTo(end)
 		err = s.loadSelections()
 	} else if previous < end {
 		err = s.snapshot.VisitDeletions(previous, end, s.sendDeletion)
+		if err == nil && s.hasNewKeep {
+			err = s.snapshot.VisitKeptFloors(s.sendExpiry)
+		}
 	}
 	for err == nil && s.position.Index < end && s.spent < maxRoundCost && report.DirectoryEpoch == round.DirectoryEpoch {
 		err = s.sendNextLayer(retained)
@@ -64,7 +74,7 @@ func (s *changeSender) sendChanges(task *shardTask) (err error) {
 	if err != nil {
 		return err
 	}
-	report.Position, report.Keep = s.position, s.snapshot.KeepDeclaration().Selectors
+	report.Position, report.Keep = s.position, declaration.Selectors
 	s.report = report.Append(s.report[:0])
 	s.output.AppendRecord(changepage.RecordPosition, s.report)
 	return s.finishRecord(1)
@@ -88,7 +98,8 @@ func (s *changeSender) flushPage() error {
 	return nil
 }
 
-func (s *changeSender) sendDeletion(key []byte, name string, times row.TimeRange) error {
+// selectsSeries also works for a series that no catalog has.
+func (s *changeSender) selectsSeries(key []byte, name string) bool {
 	if s.filter == nil {
 		selectors := slices.Clone(s.plan.Selectors) // scope.New sorts them, and other workers share the plan.
 		for index := range selectors {
@@ -96,9 +107,25 @@ func (s *changeSender) sendDeletion(key []byte, name string, times row.TimeRange
 		}
 		s.filter = scope.New(selectors)
 	}
-	if s.filter.ContainsSeries(key, name) {
+	return s.filter.ContainsSeries(key, name)
+}
+
+func (s *changeSender) sendExpiry(key []byte, name string, floor int64) error {
+	if s.selectsSeries(key, name) {
+		s.output.SetSource(key)
+		s.output.AppendExpiry(name, floor)
+	}
+	return s.finishRecord(len(s.plan.Selectors))
+}
+
+func (s *changeSender) sendDeletion(key []byte, name string, times row.TimeRange, isDropped bool) error {
+	if s.selectsSeries(key, name) {
 		s.output.SetSource(key)
 		s.output.AppendDeletion(name, times, s.position.Times)
+		// A selector that was added meanwhile makes the floor event spare what the series had lost before its drop.
+		if isDropped && s.hasNewKeep {
+			s.output.AppendExpiry(name, s.snapshot.Floors().Readings)
+		}
 	}
 	return s.finishRecord(len(s.plan.Selectors))
 }

@@ -16,7 +16,7 @@ const ChangesContentType = "application/x-ndjson"
 const changePieceBytes = 128 << 10
 
 // eventTypeNames is indexed by changepage.EventType.
-var eventTypeNames = []string{"readings", "deletion", "changed", "floor", "cursor", "error"}
+var eventTypeNames = []string{"readings", "deletion", "changed", "floor", "cursor", "error", "expiry"}
 
 // ChangeWriter converts the pages of the change feed to a format.
 type ChangeWriter interface {
@@ -73,6 +73,8 @@ func (p *ChangePrinter) printEvent(event *changepage.Event) error {
 	case changepage.EventDeletion:
 		text = p.appendBound(append(p.appendSeries(text, event), `,"start":`...), event.Times.Min)
 		text = p.appendBound(append(text, `,"end":`...), min(event.Times.Max, math.MaxInt64-1)+1)
+	case changepage.EventExpiry:
+		text = p.appendBound(append(p.appendSeries(text, event), `,"end":`...), event.ReadingsFloor)
 	case changepage.EventFloors:
 		text = p.appendBound(append(text, `,"readings":`...), event.ReadingsFloor)
 		text = p.appendBound(append(text, `,"rollups":`...), event.RollupsFloor)

@@ -119,6 +119,9 @@ func (w *ChangeArrowWriter) addEvent(event *changepage.Event) error {
 		// pandas reads the least int64 as NaT, and no timestamp compares as being after that.
 		w.timestamps.setValue(w.rowCount, w.table.scaleBound(max(event.Times.Min, math.MinInt64+1)))
 		w.ends.setValue(w.rowCount, w.table.scaleBound(min(event.Times.Max, math.MaxInt64-1)+1))
+	case changepage.EventExpiry:
+		w.setSeries(event)
+		w.ends.setValue(w.rowCount, w.table.scaleBound(event.ReadingsFloor))
 	case changepage.EventFloors:
 		w.timestamps.setValue(w.rowCount, w.table.scaleBound(event.RollupsFloor))
 		w.ends.setValue(w.rowCount, w.table.scaleBound(event.ReadingsFloor))

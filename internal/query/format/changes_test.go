@@ -25,6 +25,7 @@ func encodeChangeSample() []byte {
 	page.SetSource(nil)
 	page.AppendDeletion("a", row.TimeRange{Min: 1e9 + 1, Max: 3e9 - 1}, row.AllTime)
 	page.AppendChanged("a", []int64{4e9})
+	page.AppendExpiry("a", 7e9)
 	page.AppendFloors(6e9, 5e9)
 	page.AppendCursor("position")
 	return page.TakePage()
@@ -45,6 +46,7 @@ func TestChangesAsJSON(t *testing.T) {
 {"type":"readings","labels":{"__name__":"c","turbine":"t\"1"},"timestamps":[-1,1,2,3],"values":[-3,true,"x","+Inf"]}
 {"type":"deletion","labels":{"__name__":"a"},"start":2,"end":3}
 {"type":"changed","labels":{"__name__":"a"},"timestamps":[4]}
+{"type":"expiry","labels":{"__name__":"a"},"end":7}
 {"type":"floor","readings":6,"rollups":5}
 {"type":"cursor","cursor":"position"}
 `
@@ -118,7 +120,7 @@ func TestChangesAsArrow(t *testing.T) {
 		"type=readings __name__=c" + labels + "1969-12-31T23:59:59Z value_int=-3", "type=readings __name__=c" + labels + "01Z value_bool=true",
 		"type=readings __name__=c" + labels + "02Z value_string=x", "type=readings __name__=c" + labels + "03Z value_float=+Inf",
 		"type=deletion __name__=a labels={} timestamp=02Z end=03Z", "type=changed __name__=a labels={} timestamp=04Z",
-		"type=floor timestamp=05Z end=06Z", "type=cursor value_string=position",
+		"type=expiry __name__=a labels={} end=07Z", "type=floor timestamp=05Z end=06Z", "type=cursor value_string=position",
 	}, repeatCount)
 	if reader.Err() != nil || !slices.Equal(rows, expected) {
 		t.Fatalf("%d rows with error %v start with\n%s\nexpected %d:\n%s", len(rows), reader.Err(), strings.Join(rows[:min(len(rows), 10)], "\n"), len(expected), strings.Join(expected[:10], "\n"))

@@ -30,6 +30,8 @@ type FeedPosition struct {
 	HasSeries bool
 	// Times contains every timestamp that the shard has held at a DeletionIndex of the subscriber. It bounds the buckets that a deletion changes.
 	Times row.TimeRange
+	// KeepVersion is that of the declaration of kept series whose floors the subscriber has.
+	KeepVersion uint64
 }
 
 // AdvanceTo records that the subscriber has all readings through index.
@@ -53,6 +55,7 @@ func (p *FeedPosition) Append(dst []byte, previous *FeedPosition) []byte {
 	if p.Index < p.DeletionIndex {
 		dst = wire.AppendUvarints(dst, uint64(p.Index), uint64(p.PartialIndex-p.Index), uint64(p.NextSource))
 	}
+	dst = binary.AppendVarint(dst, int64(p.KeepVersion-previous.KeepVersion))
 	dst = binary.AppendVarint(dst, p.Times.Min>>timesShift-previous.Times.Min>>timesShift)
 	return binary.AppendVarint(dst, p.Times.Max>>timesShift-previous.Times.Max>>timesShift)
 }
@@ -66,6 +69,7 @@ func DecodeFeedPosition(decoder *wire.Decoder, previous *FeedPosition) FeedPosit
 		p.Index = topology.LogIndex(decoder.Uvarint())
 		p.PartialIndex, p.NextSource = p.Index+topology.LogIndex(decoder.Uvarint()), row.SourceID(decoder.Uvarint())
 	}
+	p.KeepVersion = previous.KeepVersion + uint64(decoder.Varint())
 	p.Times.Min = (previous.Times.Min>>timesShift + decoder.Varint()) << timesShift
 	p.Times.Max = (previous.Times.Max>>timesShift+decoder.Varint())<<timesShift | (1<<timesShift - 1)
 	if p.Index > p.PartialIndex || p.PartialIndex > p.DeletionIndex || p.DeletionIndex > math.MaxInt64 {

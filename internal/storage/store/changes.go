@@ -34,7 +34,8 @@ func (s *Snapshot) listTombstones(after topology.LogIndex) (tombstones []memtabl
 }
 
 // A DeletionVisitor receives one series of a deletion. key and name are valid only during the call.
-type DeletionVisitor func(key []byte, name string, times row.TimeRange) error
+// isDropped means that this deletion or a later one has left the series with nothing.
+type DeletionVisitor func(key []byte, name string, times row.TimeRange, isDropped bool) error
 
 // VisitDeletions visits each series of each deletion whose log index is in (after, through], dropped series included.
 func (s *Snapshot) VisitDeletions(after, through topology.LogIndex, visit DeletionVisitor) error {
@@ -48,7 +49,8 @@ func (s *Snapshot) VisitDeletions(after, through topology.LogIndex, visit Deleti
 		names.VisitSet(tombstone.Series, func(selection catalog.Selection) bool {
 			key := names.SourceKey(selection.Source)
 			for index := 0; index < len(selection.Fields) && err == nil; index++ {
-				err = visit(key, names.FieldName(selection.Source, selection.Fields[index]), tombstone.Times)
+				field := selection.Fields[index]
+				err = visit(key, names.FieldName(selection.Source, field), tombstone.Times, tombstone.Dropped.Contains(selection.Source, field))
 			}
 			return err == nil
 		})
@@ -74,7 +76,7 @@ func (s *Snapshot) visitDroppedSeries(tombstones []*segment.Tombstone, visit Del
 	finder := catalog.NameFinder{Visit: func(id series.ID, key, name []byte) error {
 		for _, tombstone := range tombstones {
 			if tombstone.HasSeries(id.Source(), id.Field()) {
-				if err := visit(key, string(name), tombstone.Times); err != nil {
+				if err := visit(key, string(name), tombstone.Times, true); err != nil {
 					return err
 				}
 			}
@@ -94,6 +96,20 @@ func (s *Snapshot) visitDroppedSeries(tombstones []*segment.Tombstone, visit Del
 		}
 	}
 	return nil
+}
+
+// VisitKeptFloors visits each kept series whose readings floor exceeds the rollups floor. key is valid only during the call.
+func (s *Snapshot) VisitKeptFloors(visit func(key []byte, name string, floor int64) error) (err error) {
+	names := s.Catalog()
+	names.VisitSet(s.keep.ListLateSeries(), func(selection catalog.Selection) bool {
+		for _, field := range selection.Fields {
+			if floor := s.findReadingsFloor(selection.Source, field); floor > s.floors.Rollups && err == nil {
+				err = visit(names.SourceKey(selection.Source), names.FieldName(selection.Source, field), floor)
+			}
+		}
+		return err == nil
+	})
+	return err
 }
 
 // BoundTimesAfter returns a range that contains the timestamps of the stored data of the entries after the log index after.

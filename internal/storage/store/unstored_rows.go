@@ -39,7 +39,7 @@ func (s *Store) FindUnstoredRows(ctx context.Context, rows []byte) (ordinals []i
 		}
 	}
 	for keptIndex := range keptIndexes {
-		err := snapshot.VisitDeletions(keptIndex, math.MaxUint64, func(key []byte, name string, times row.TimeRange) error {
+		err := snapshot.VisitDeletions(keptIndex, math.MaxUint64, func(key []byte, name string, times row.TimeRange, _ bool) error {
 			if current := unstored[seriesName{string(key), name}]; current != nil && current.keptIndex == keptIndex {
 				maps.DeleteFunc(current.ordinalsByTimestamp, func(timestamp int64, _ []int) bool { return times.Contains(timestamp) })
 			}

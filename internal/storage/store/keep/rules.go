@@ -137,6 +137,18 @@ func (r *Rules) FindFloor(floors segment.Floors, subject Series) int64 {
 	return floor
 }
 
+// ListLateSeries returns the series whose floor can exceed the rollups floor although a declared selector matches them.
+func (r *Rules) ListLateSeries() (late series.Set) {
+	for index := 0; r != nil && index < len(r.rules); index++ {
+		for _, listed := range r.rules[index].starts {
+			if r.rules[index].end == isDeclared {
+				late = late.Union(listed.series)
+			}
+		}
+	}
+	return late
+}
+
 // FindIndex returns the first log index at which a declared selector of a series was added, or the greatest possible one.
 func (r *Rules) FindIndex(subject Series) topology.LogIndex {
 	first := topology.LogIndex(math.MaxUint64)
