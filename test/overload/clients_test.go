@@ -89,7 +89,11 @@ func listClientKinds(end time.Time) []clientKind {
 	return []clientKind{
 		newFormKind("dashboards", 300, false, "/api/v1/latest", repeatForm(url.Values{"match[]": {all}})),
 		newFormKind("exports", 300, false, "/api/v1/readings", func(random *rand.Rand) url.Values {
-			return url.Values{"match[]": {all}, "format": {[]string{"json", "csv", "line", "parquet"}[random.IntN(4)]}}
+			formats, layout := []string{"json", "csv", "line", "parquet", "arrow"}, "long"
+			if random.IntN(4) == 0 {
+				formats, layout = []string{"csv", "parquet", "arrow"}, "wide"
+			}
+			return url.Values{"match[]": {all}, "format": {formats[random.IntN(len(formats))]}, "layout": {layout}}
 		}),
 		newFormKind("single fields", 100, false, "/api/v1/readings", func(random *rand.Rand) url.Values {
 			return url.Values{"match[]": {fmt.Sprint("f", random.IntN(fieldCount))}, "start": {"now-10m"}}
