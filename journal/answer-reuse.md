@@ -31,7 +31,7 @@ A gateway writes its whole farm in one request, so runs of thousands of series c
 | How does the socket know? | By the address, since all pages lie in one reserved range | A flag through the sink, the shared executions and the response |
 | Without huge pages, or over TLS? | No cache. Small pages make a miss dearer than a hit is cheap | |
 
-The price: up to 5% of the memory limit, and a client that stops reading keeps whole 2 MiB pages allocated, which the limit does not count. That is typically twice its socket's content, and 12 times for the smallest runs.
+The price: up to 5% of the memory limit, and a client that stops reading keeps whole 2 MiB pages allocated. That is typically twice its socket's content, and 12 times for the smallest runs.
 
 ## Results
 
@@ -54,6 +54,12 @@ other processes take them sooner, and the first touch of a replacement costs an 
 Beside the first version, zeroing took 7, 6 and 13 against 21 and 49.
 
 **Wrong guess:** that a miss is inherently dearer than plain printing. So a run was cached only if it had repeated in two of its last eight queries. After the fix above that rule cost 5, 6 and 6, and it was deleted.
+
+### Failure: send queues kept pages beyond the memory limit
+
+An answer that fits in the send buffer ends its request, so no stall timeout applies. 100 connections that each left an answer of 1.3 MB unread kept about 700 MiB of unmapped huge pages, at a limit of 512 MiB
+and a resident size of 110 MiB (the kernel's `nr_anon` of huge pages minus `AnonHugePages`). Each page now lists the sockets that sent from it, and stays in the pool until `SIOCOUTQ` shows those bytes acknowledged.
+The sender cannot see a receive queue on the same host, or the queue of a socket that it has closed.
 
 ## Tests
 

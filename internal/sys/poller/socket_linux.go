@@ -42,6 +42,8 @@ type Socket struct {
 	burstBytes atomic.Int64
 	// stallStart is when a write began to wait for room, in Unix nanoseconds, or zero.
 	stallStart atomic.Int64
+	// sentBytes counts all bytes that the kernel has accepted.
+	sentBytes atomic.Int64
 
 	eventsMutex sync.Mutex
 	// immediateEvents is the socket's registration with eventLoop.immediate.
@@ -210,6 +212,7 @@ func (s *Socket) WriteVectors(vectors ...[]byte) (writtenBytes int, err error) {
 	if slices.ContainsFunc(vectors, zerocopy.Contains) {
 		if pipe = zerocopy.AcquirePipe(); pipe != nil {
 			defer pipe.Release()
+			defer s.recordZeroCopySends(slices.Clone(vectors))
 		}
 	}
 	for {
@@ -231,6 +234,26 @@ func (s *Socket) WriteVectors(vectors ...[]byte) (writtenBytes int, err error) {
 			<-s.write.ready
 		}
 	}
+}
+
+// recordZeroCopySends follows a write of vectors through a pipe.
+func (s *Socket) recordZeroCopySends(vectors [][]byte) {
+	for _, vector := range vectors {
+		if zerocopy.Contains(vector) {
+			zerocopy.RecordSend(vector, s, s.sentBytes.Load())
+		}
+	}
+}
+
+// HasQueuedBytes implements zerocopy.Sender.
+func (s *Socket) HasQueuedBytes(endOffset int64) bool {
+	sentBytes := s.sentBytes.Load() // Loaded first, so that a concurrent write can only lower the acknowledged offset.
+	var queuedBytes uint32
+	err := s.Control(func(descriptor int) (err error) {
+		queuedBytes, err = unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+		return err
+	})
+	return err == nil && sentBytes-int64(queuedBytes) < endOffset
 }
 
 // MeasureWriteStall returns for how long a write has been blocked without any progress at now, or zero.
@@ -286,7 +309,9 @@ func (s *Socket) tryWrite(vectors [][]byte, pipe *zerocopy.Pipe) (count int, err
 	if errors.Is(err, unix.EAGAIN) {
 		return 0, nil
 	}
-	return max(count, 0), s.wrapError("write", err)
+	count = max(count, 0)
+	s.sentBytes.Add(int64(count))
+	return count, s.wrapError("write", err)
 }
 
 // Close implements net.Conn.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/juniper-grid/sensorlog/internal/sys/zerocopy"
 )
 
@@ -54,5 +56,58 @@ func TestBlockedWritesOfBuffers(t *testing.T) {
 			}
 		}
 		writers.Wait()
+	}
+}
+
+// An unmapped page stays allocated while a send queue refers to it, so its pool must count it until then.
+func TestQueuedPagesCountTowardsThePoolLimit(t *testing.T) {
+	const bufferBytes, receiveBufferBytes = zerocopy.PageBytes / 2, 64 << 10
+	for name, emptyQueue := range map[string]func(receiver, sender *Socket){
+		"read":   func(receiver, _ *Socket) { go func() { _, _ = io.Copy(io.Discard, receiver) }() },
+		"closed": func(_, sender *Socket) { sender.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var pool zerocopy.Pool
+			builder := pool.NewBuilder(zerocopy.PageBytes)
+			builder.Append(make([]byte, bufferBytes))
+			buffer := builder.Finish()
+			if buffer == nil {
+				t.Skip("the kernel provides no transparent huge pages, or refuses vmsplice")
+			}
+			receiver, sender := connectSockets(t, Immediate)
+			// The receive buffer takes only a part, so the rest stays queued whether the write completes or times out.
+			if err := receiver.Control(func(descriptor int) error {
+				return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferBytes)
+			}); err != nil {
+				t.Fatal(err)
+			}
+			var writer sync.WaitGroup
+			writer.Go(func() { _, _ = sender.WriteVectors(slices.Clone(buffer.Extents)...) })
+			waitUntilTrue(t, "the write has ended or blocks", func() bool {
+				return sender.sentBytes.Load() == bufferBytes || sender.MeasureWriteStall(time.Now()) > 0 && sender.sentBytes.Load() > 2*receiveBufferBytes
+			})
+			_ = sender.SetWriteDeadline(time.Now())
+			writer.Wait()
+			buffer.Release()
+			pool.Trim()
+			builder = pool.NewBuilder(zerocopy.PageBytes)
+			if builder.Append([]byte("x")) || pool.SizeBytes() != zerocopy.PageBytes {
+				t.Fatalf("the pool has %d bytes or supplied a buffer, expected only the queued page", pool.SizeBytes())
+			}
+			emptyQueue(receiver, sender)
+			waitUntilTrue(t, "the pool is empty", func() bool {
+				pool.Trim()
+				return pool.SizeBytes() == 0
+			})
+		})
+	}
+}
+
+func waitUntilTrue(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
 	}
 }

@@ -6,6 +6,7 @@
 package zerocopy
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -22,6 +23,7 @@ type Pool struct {
 	openPages []*page
 	// releasedPages have no reference. Each is unmapped just before the next page is requested, so that the kernel usually returns
 	// the same memory. A page that stays free gets split by other allocations, or a virtual machine gives it back to its host.
+	// A page stays here while a send queue refers to it, since unmapping it would free no memory.
 	releasedPages []*page
 }
 
@@ -69,9 +71,22 @@ func (p *Pool) unreservePage() {
 	p.pageCount--
 }
 
-// unmapReleasedPage reports whether there was one.
+// popUnqueuedPage returns the last released page to which no send queue refers, or nil.
+func (p *Pool) popUnqueuedPage() *page {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, released := range slices.Backward(p.releasedPages) {
+		if !isPageQueued(released.data) {
+			p.releasedPages = slices.Delete(p.releasedPages, index, index+1)
+			return released
+		}
+	}
+	return nil
+}
+
+// unmapReleasedPage reports whether there was one that no send queue refers to.
 func (p *Pool) unmapReleasedPage() bool {
-	released := p.popPage(&p.releasedPages)
+	released := p.popUnqueuedPage()
 	if released != nil {
 		unmapPage(released.data[:PageBytes])
 		p.unreservePage()
@@ -93,7 +108,7 @@ func (p *Pool) UsedBytes() int64 {
 	return (p.pageCount - int64(len(p.releasedPages))) * PageBytes
 }
 
-// Trim frees the pages that have neither a buffer nor a builder.
+// Trim frees the pages that have no buffer, no builder and no bytes in a send queue.
 func (p *Pool) Trim() {
 	for open := p.popPage(&p.openPages); open != nil; open = p.popPage(&p.openPages) {
 		open.release()

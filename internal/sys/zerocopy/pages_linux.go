@@ -21,6 +21,7 @@ const (
 type addressRegion struct {
 	start     uintptr
 	freePages chan []byte
+	senders   [regionPageCount]pageSenders
 
 	mutex     sync.Mutex
 	retryTime time.Time

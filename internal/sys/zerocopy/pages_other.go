@@ -10,4 +10,6 @@ func CountResidentBytes() int64 { return 0 }
 
 func mapPage() []byte { return nil }
 
+func isPageQueued([]byte) bool { return false }
+
 func unmapPage([]byte) {}
