@@ -84,7 +84,7 @@ var mutants = []mutant{
 		{"replication/consensus/follower.go", "if index >= r.commit && !r.log.contains(m.Position) {", "if index <= r.log.lastIndex() && index >= r.commit && !r.log.contains(m.Position) {"},
 	}},
 	{"reads ignore the retention floor", "simulation.TestRetentionBringsNoOverwrittenValueBack", true, []substitution{
-		{"storage/store/reader.go", "times.Min = max(times.Min, r.snapshot.floors.Readings)", ""},
+		{"storage/store/reader.go", "return r.layers.Read(part, retained, 0, visit)", "return r.layers.Read(part, times, 0, visit)"},
 	}},
 	{"reported memberships are ignored", "replication/consensus.TestOldDiskAndRemovedPeersFormNoSecondGroup", false, []substitution{
 		{"replication/consensus/recovery.go", "\tcommitted := memberships[0].Position\n", "\tif len(r.committedMembership().Voters) > 0 {\n\t\treturn []Membership{r.committedMembership()}\n\t}\n\tcommitted := memberships[0].Position\n"},
