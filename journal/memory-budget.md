@@ -74,3 +74,13 @@ The steps of subqueries are known from the syntax tree.
 
 One idle node in about ten had its whole memory limit resident right after the start (731 MiB of 1 GiB; 3.7 GB of 4 GiB). `make` clears an entire span if its first page has been used before,
 and the huge page range is one span. It now comes from `strings.Builder`, which does not clear.
+
+## Headroom for the collector at the limit
+
+The tiered fault tests run nodes with `--memory-limit 64MiB`, and their last checks kept timing out behind "long_query requests … have queued". That was first blamed on a busy machine, which only made it worse.
+A profile of such a node on a quiet one showed 72% of its CPU time in the collector's mark workers, and 13% in sweeping.
+
+The runtime's limit was 56 MiB. Stacks and metadata took about 12, two zstd encoders 8, pooled reply buffers up to 8 and the ballast 4, and queries may take 24 or more. Once the live heap reaches the limit,
+each collection starts as the last one ends. Go caps that at half of the CPU time, but idle mark workers do not count. Writes slow down, queries are paced, and so they hold their memory longer.
+
+After each collection, the limit is now at least the live heap, the runtime's overhead and 12 MiB. That changes nothing until a node is within 12 MiB of its limit, where collecting more often could not have kept it below.

@@ -29,6 +29,9 @@ const (
 	// gcPercent is below Go's default: the heap is mostly free of pointers, so a
 	// cycle is cheap and the headroom would be wasted.
 	gcPercent = 50
+	// minHeadroomBytes may be allocated between two collections even at the limit. Without it they would run
+	// back to back on all idle cores, and delay the requests whose end frees the memory.
+	minHeadroomBytes = 12 << 20
 )
 
 // ballast is never touched, so it occupies no physical memory. It keeps cycles
@@ -64,7 +67,7 @@ func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
 	}
 	go prefault() // After the ballast, which must not count as growth.
 	budget := memory.NewBudgetWithBuffers(limitBytes, bufferBytes)
-	watchLiveHeap(budget, runtimeLimitBytes, 0)
+	watchLiveHeap(budget, runtimeLimitBytes)
 	return budget, nil
 }
 
@@ -76,19 +79,33 @@ func allocateUntouched(sizeBytes int64) []byte {
 	return unsafe.Slice(unsafe.StringData(builder.String()), sizeBytes)
 }
 
-// watchLiveHeap reports the live heap to budget after each garbage collection. The pages of package zerocopy count as heap, and
-// lower the runtime's limit from runtimeLimitBytes, unless that is zero. lastPageBytes is their size at the previous collection.
-func watchLiveHeap(budget *memory.Budget, runtimeLimitBytes, lastPageBytes int64) {
+// watchLiveHeap reports the live heap to budget after each garbage collection. The pages of package zerocopy count as heap.
+// It also adjusts the runtime's limit from runtimeLimitBytes, unless that is zero.
+func watchLiveHeap(budget *memory.Budget, runtimeLimitBytes int64) {
 	runtime.AddCleanup(new(*byte), func(budget *memory.Budget) {
-		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		metrics.Read(samples)
+		liveBytes, overheadBytes := readRuntimeMemory()
 		pageBytes := zerocopy.CountResidentBytes()
-		budget.RecordLiveHeap(int64(samples[0].Value.Uint64()) - int64(len(ballast)) + pageBytes)
-		if runtimeLimitBytes != 0 && pageBytes != lastPageBytes {
-			debug.SetMemoryLimit(runtimeLimitBytes - pageBytes)
+		budget.RecordLiveHeap(liveBytes - int64(len(ballast)) + pageBytes)
+		limitBytes := max(runtimeLimitBytes-pageBytes, liveBytes+overheadBytes+minHeadroomBytes)
+		if runtimeLimitBytes != 0 && limitBytes != debug.SetMemoryLimit(-1) {
+			debug.SetMemoryLimit(limitBytes)
 		}
-		watchLiveHeap(budget, runtimeLimitBytes, pageBytes)
+		watchLiveHeap(budget, runtimeLimitBytes)
 	}, budget)
+}
+
+// readRuntimeMemory returns the live heap, and the stacks, metadata and fragmentation that also count toward the runtime's limit.
+func readRuntimeMemory() (liveBytes, overheadBytes int64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	overheadBytes = int64(samples[1].Value.Uint64())
+	for _, sample := range samples[2:] {
+		overheadBytes -= int64(sample.Value.Uint64())
+	}
+	return int64(samples[0].Value.Uint64()), overheadBytes
 }
 
 // FindDefaultMemoryLimit returns a share of the cgroup's memory, or else of the machine's.
