@@ -440,10 +440,16 @@ func (r *directoryRun) checkAnswer(description string, callTime time.Duration, s
 
 // finishWrites sends every batch until it has a final answer, and then reads every name through every node.
 func (r *directoryRun) finishWrites() {
+	// An attempt polls while the directory is unavailable, so one per turn would add up to thousands of tasks.
+	const retryInterval = time.Second
+	nextSendTimes := map[*upload]time.Duration{}
 	isReached := r.runUntil(healTimeout, func() bool {
 		open := slices.DeleteFunc(slices.Clone(r.uploads), func(u *upload) bool { return u.isFinal || u.isRefused })
 		for _, u := range open[:min(len(open), 30)] {
-			r.sendUpload(u)
+			if r.now >= nextSendTimes[u] {
+				nextSendTimes[u] = r.now + retryInterval
+				r.sendUpload(u)
+			}
 		}
 		return len(open) == 0
 	})
