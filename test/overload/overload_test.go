@@ -75,7 +75,10 @@ func startLiveWriters(t *testing.T, cluster *harness.Cluster) (stop func()) {
 		cancel()
 		writers.Wait()
 		for index, node := range cluster.Nodes {
-			cluster.WaitUntil("requests have released their memory", func() error {
+			cluster.WaitUntil("requests have left the queue and released their memory", func() error {
+				if waiterCount := node.ReadMetric("sensorlog_admission_waiters"); waiterCount != 0 { // Those of closed connections too.
+					return fmt.Errorf("%s has %v queued requests", node.Name, waiterCount)
+				}
 				for _, class := range []string{"queries", "writes"} {
 					if usedBytes := node.ReadMetric(`sensorlog_memory_used_bytes{class="` + class + `"}`); usedBytes != 0 {
 						return fmt.Errorf("%s holds %v bytes for %s", node.Name, usedBytes, class)
