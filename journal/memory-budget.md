@@ -83,4 +83,5 @@ A profile of such a node on a quiet one showed 72% of its CPU time in the collec
 The runtime's limit was 56 MiB. Stacks and metadata took about 12, two zstd encoders 8, pooled reply buffers up to 8 and the ballast 4, and queries may take 24 or more. Once the live heap reaches the limit,
 each collection starts as the last one ends. Go caps that at half of the CPU time, but idle mark workers do not count. Writes slow down, queries are paced, and so they hold their memory longer.
 
-After each collection, the limit is now at least the live heap, the runtime's overhead and 12 MiB. That changes nothing until a node is within 12 MiB of its limit, where collecting more often could not have kept it below.
+After each collection, the limit is now at least the live heap, the runtime's overhead, 12 MiB, and the 3% that the runtime subtracts for its heap goal. That changes nothing until a node is that close to its limit.
+The three seeds of `TestRandomFaults` took 3,767 CPU seconds before and 2,641 afterwards, in one run each. The last check still failed once, so this was not its only cause.

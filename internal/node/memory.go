@@ -86,7 +86,8 @@ func watchLiveHeap(budget *memory.Budget, runtimeLimitBytes int64) {
 		liveBytes, overheadBytes := readRuntimeMemory()
 		pageBytes := zerocopy.CountResidentBytes()
 		budget.RecordLiveHeap(liveBytes - int64(len(ballast)) + pageBytes)
-		limitBytes := max(runtimeLimitBytes-pageBytes, liveBytes+overheadBytes+minHeadroomBytes)
+		// The runtime keeps its heap goal 3% below the limit.
+		limitBytes := max(runtimeLimitBytes-pageBytes, liveBytes+liveBytes/32+overheadBytes+minHeadroomBytes)
 		if runtimeLimitBytes != 0 && limitBytes != debug.SetMemoryLimit(-1) {
 			debug.SetMemoryLimit(limitBytes)
 		}
