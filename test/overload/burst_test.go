@@ -68,8 +68,8 @@ func TestStarvedNodesDrainABurstWithoutLoggingNames(t *testing.T) {
 	namedRowCount, lookedUpRowCount := sumMetric(cluster, namedRowsMetric)-namedRowsBefore, sumMetric(cluster, lookedUpRowsMetric)
 	t.Logf("%v after the start: %d retries, %v lines looked up and %v logged with names", time.Since(start), retryCount.Load(), lookedUpRowCount, namedRowCount)
 	// A shard that answers nothing for a second gets no lookup, so a slow core leaves some rows with names.
-	if namedRowCount > lineCount/5 || lookedUpRowCount == 0 {
-		t.Errorf("%v of %d lines were logged with names and %v looked up, expected at most 20%% and at least 1", namedRowCount, lineCount, lookedUpRowCount)
+	if namedRowCount > lineCount/50 || lookedUpRowCount == 0 {
+		t.Errorf("%v of %d lines were logged with names and %v looked up, expected at most 2%% and at least 1", namedRowCount, lineCount, lookedUpRowCount)
 	}
 	form := url.Values{"match[]": {`{_measurement="burst"}`}, "functions": {"count,sum"}, "group_by": {""}, "format": {"csv"}}
 	form.Set("start", start.UTC().Format(time.RFC3339Nano))
