@@ -392,3 +392,6 @@ A log of the admission queue showed the intended behavior: writes were slow, so 
 
 The check sends about 35 queries per node and consistency level, and began them all again after any 503, so it needed that many successes in a row. It now repeats only the refused query.
 The queries, the comparisons and the 90 s for all nodes are the same, and a follower's stale answer still restarts the whole list.
+
+That was not enough. With 18% steal time the check failed again: at one long query per 640 ms, shared with the history's readers, its 280 queries cannot fit into 90 s. The product promises that refusal while writes are slow.
+So the random fault tests now end and verify the other workloads first. The dashboards' answers under load are still checked throughout the run; only their last comparison is on a quiet cluster.

@@ -34,7 +34,8 @@ func startDashboards(t *testing.T, cluster *harness.Cluster, options dashboard.O
 }
 
 // finishDashboards ends the workload on a cluster without faults, and requires that no answer was wrong.
-func finishDashboards(t *testing.T, cluster *harness.Cluster, dashboards *dashboard.Workload) {
+// It calls finishOthers before it checks the final state on every node, because nodes that writes saturate refuse long queries.
+func finishDashboards(t *testing.T, cluster *harness.Cluster, dashboards *dashboard.Workload, finishOthers func()) {
 	t.Helper()
 	err := dashboards.Finish(harness.Timeout)
 	counts := dashboards.CountOperations()
@@ -45,6 +46,7 @@ func finishDashboards(t *testing.T, cluster *harness.Cluster, dashboards *dashbo
 			t.Errorf("the dashboards made %d operations of kind %s, too few to check anything", counts[kind], kind)
 		}
 	}
+	finishOthers()
 	requireNoError(t, dashboards.VerifyAllNodes(cluster.URLs(), harness.Timeout))
 }
 

@@ -345,8 +345,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 	}
 	requireAddedShardsUsed()
 	backups.verifyRestores(objects != nil)
-	finishDashboards(t, cluster, s.dashboards)
-	s.finishAndVerify()
+	finishDashboards(t, cluster, s.dashboards, s.finishAndVerify)
 	verifySubscribers("reading", "deletion", "floor")
 	if !hasChurn {
 		requireRetainedReadings(cluster, floorYears[len(floorYears)-1])

@@ -111,7 +111,7 @@ func testUpgrade(t *testing.T, previousBinary string) {
 			}
 			backups.startBackup()
 			backups.verifyRestores(hasTiering)
-			finishDashboards(t, cluster, dashboards)
+			finishDashboards(t, cluster, dashboards, func() {})
 			w.finishAndVerify()
 		})
 	}
