@@ -89,3 +89,8 @@ From 100 s of a cluster with ten minutes of data and merges, before the fix abov
 | A sensor's hour | 41 | No part above 6 |
 | Printing latest values | 37 | The join is bound by its nine stores per series |
 | Parsing; the fleet mean | 34; 23 | |
+
+## On a machine of its own
+
+`fleet` with 1,000 dashboards, 6 minutes preloaded, 50 s measured, alternately. 456b300 gave 1.73, 2.64 and 2.31 million readings per server CPU second, and 9f1ecb4 gave 2.18, 2.69 and 2.57.
+The host took CPU time from the first pair. The ranges overlap, and 9f1ecb4 has many other changes, so this agrees with a gain of 8% without proving it. Write p99 was 38 to 44 ms, and every data check passed.
