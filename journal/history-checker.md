@@ -395,3 +395,6 @@ The queries, the comparisons and the 90 s for all nodes are the same, and a foll
 
 That was not enough. With 18% steal time the check failed again: at one long query per 640 ms, shared with the history's readers, its 280 queries cannot fit into 90 s. The product promises that refusal while writes are slow.
 So the random fault tests now end and verify the other workloads first. The dashboards' answers under load are still checked throughout the run; only their last comparison is on a quiet cluster.
+
+A model that reviewed this found it less strict. It no longer detects long queries that starve for good under load, or followers that are stale only under load, and the last 10-second and 5-minute panels can be empty.
+Its proposals are not built yet: compare the full query on every node before the other workloads end, and draw the last panels for the time at which the dashboards stopped.

@@ -97,3 +97,8 @@ With `--after 0s` and panels of the last hour, two runs cost 16%: each upload th
 
 **Wrong guess: the shared cache would keep prefetched chunks until their use.** On nodes with 64 MiB, queries squeezed it below 1 MB. One node fetched 50 MB/s from 15 MB of objects, and the final checks of `TestRandomFaults` timed out.
 Each reader now holds its own latest requests, and chunks are 32 KiB.
+
+## Final rollups: a design, not built
+
+Final rollup files differ in shape between replicas, so they need a second replicated list, keyed by days. The leader would merge a run of them, upload the result and log it. The stub is the file's tail, with the chunk lists
+and the directory. A deletion and the rollups floor become exchanges. The truncation after a forced recovery, the repair of markers, the collector, backup and restore each need the new kind. It was put off because the record format changed at the same time.
