@@ -571,7 +571,7 @@ paths:
       summary: The nonce for one deletion
       x-roles: [admin]
       responses:
-        "200": {description: "`nonce`, which is empty until every node runs a release after 0.5.0", content: {application/json: {}}}
+        "200": {description: "`nonce`, which is empty until every node runs 0.6.0 or later", content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/shards/{id}/backup:
     parameters:
@@ -599,7 +599,7 @@ paths:
       summary: The precondition for one change of retention, tokens or a node's state
       x-roles: [admin]
       responses:
-        "200": {description: "`precondition`, which is empty until every node runs a release after 0.5.0", content: {application/json: {}}}
+        "200": {description: "`precondition`, which is empty until every node runs 0.6.0 or later", content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{name}/drain:
     parameters:
