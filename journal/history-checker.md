@@ -397,4 +397,9 @@ That was not enough. With 18% steal time the check failed again: at one long que
 So the random fault tests now end and verify the other workloads first. The dashboards' answers under load are still checked throughout the run; only their last comparison is on a quiet cluster.
 
 A model that reviewed this found it less strict. It no longer detects long queries that starve for good under load, or followers that are stale only under load, and the last 10-second and 5-minute panels can be empty.
-Its proposals are not built yet: compare the full query on every node before the other workloads end, and draw the last panels for the time at which the dashboards stopped.
+Both of its proposals are built:
+
+- Before the other workloads end, every node must answer the full query, as a leader read and as a follower read. That is at most 10 answers, and each has 90 s for refusals and lag.
+- The last queries are drawn for the time of the newest live rows, not for the present.
+
+The other kinds of query are compared under load only during the run, where a follower may show any earlier version.

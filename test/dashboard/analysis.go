@@ -106,7 +106,7 @@ func (w *Workload) drawAnalysis(random *rand.Rand, kind string) *query {
 }
 
 func (w *Workload) setLiveTimes(random *rand.Rand, q *query, hasSteps bool) {
-	selector, now := w.formatSelector(q.turbines, q.fields), getCurrentTime()
+	selector, now := w.formatSelector(q.turbines, q.fields), w.getQueryTime()
 	step := pickRandom(random, hour, 10*minute, minute, 10*second)
 	if q.states != nil { // No state holds past the server's clock, so the range ends before it.
 		now -= 2 * second

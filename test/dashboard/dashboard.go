@@ -59,6 +59,8 @@ type Workload struct {
 	// floor is no lower than the cluster's readings floor. It starts at firstFloor.
 	floor      atomic.Int64
 	firstFloor int64
+	// writeEndTime is 0 until Finish sets it to just after the newest live rows.
+	writeEndTime atomic.Int64
 
 	// modelMutex guards the turbines' readings and versions.
 	modelMutex sync.RWMutex
@@ -174,6 +176,11 @@ func (w *Workload) Finish(timeout time.Duration) error {
 	w.isStopping.Store(true)
 	defer time.AfterFunc(timeout, w.cancel).Stop()
 	w.workers.Wait()
+	var newestTime int64
+	for _, farm := range w.farms {
+		newestTime = max(newestTime, farm.newestTime)
+	}
+	w.writeEndTime.Store(newestTime + timeGrid)
 	return errors.Join(w.errs...)
 }
 
@@ -207,16 +214,21 @@ func (w *Workload) collectVersions(getVersion func(*turbine) int) (versions Vers
 
 // VerifyCopy requires another cluster, such as a restored one, to show versions from first to last.
 func (w *Workload) VerifyCopy(client *apiclient.Client, baseURL string, first, last Versions) error {
-	return w.verifyEachKind(client, baseURL, false, first, last, time.Time{})
+	return w.verifyQueries(client, baseURL, w.drawEachKind(), false, first, last, time.Time{})
 }
 
-// verifyEachKind repeats an unavailable query until deadline, since a node under load may refuse any of them.
-func (w *Workload) verifyEachKind(client *apiclient.Client, baseURL string, isFollower bool, first, last Versions, deadline time.Time) error {
+// drawEachKind returns the full query, and two of each kind.
+func (w *Workload) drawEachKind() []*query {
 	random := rand.New(rand.NewPCG(w.options.Seed, 199))
 	queries := []*query{w.buildFullQuery()}
 	for _, kind := range w.QueryKinds() {
 		queries = append(queries, w.drawQuery(random, kind), w.drawQuery(random, kind))
 	}
+	return queries
+}
+
+// verifyQueries repeats an unavailable query until deadline, since a node under load may refuse any of them.
+func (w *Workload) verifyQueries(client *apiclient.Client, baseURL string, queries []*query, isFollower bool, first, last Versions, deadline time.Time) error {
 	for _, q := range queries {
 		check := func() error {
 			return w.checkQuery(client, baseURL, q, isFollower, first, func() Versions { return last })
@@ -232,21 +244,42 @@ func (w *Workload) verifyEachKind(client *apiclient.Client, baseURL string, isFo
 	return nil
 }
 
-// VerifyAllNodes requires every node to show the last versions of a finished workload.
-// Until the timeout, leader reads may be unavailable, and follower reads may lag.
+// verifyLastVersions requires one node to answer queries with the last versions of a finished workload.
+// Until deadline, leader reads may be unavailable, and follower reads may lag.
+func (w *Workload) verifyLastVersions(baseURL string, queries []*query, isFollower bool, deadline time.Time) error {
+	for versions := w.GetSentVersions(); ; time.Sleep(200 * time.Millisecond) {
+		err := w.verifyQueries(w.client, baseURL, queries, isFollower, versions, versions, deadline)
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) || !isFollower {
+			return fmt.Errorf("after the last write: %w", err)
+		}
+	}
+}
+
+// VerifyAllNodes requires every node to show the last versions of a finished workload, in each kind of query and at both
+// consistency levels. timeout applies to the whole check.
 func (w *Workload) VerifyAllNodes(urls []string, timeout time.Duration) error {
-	deadline, versions := time.Now().Add(timeout), w.GetSentVersions()
+	deadline, queries := time.Now().Add(timeout), w.drawEachKind()
 	for _, baseURL := range urls {
 		for _, isFollower := range []bool{false, true} {
-			for {
-				err := w.verifyEachKind(w.client, baseURL, isFollower, versions, versions, deadline)
-				if err == nil {
-					break
-				}
-				if time.Now().After(deadline) || !isFollower {
-					return fmt.Errorf("after the last write: %w", err)
-				}
-				time.Sleep(200 * time.Millisecond)
+			if err := w.verifyLastVersions(baseURL, queries, isFollower, deadline); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// VerifyFullQuery is VerifyAllNodes for a cluster under load, which admits few long queries.
+// It sends only the query of all data, and timeout applies to each answer.
+func (w *Workload) VerifyFullQuery(urls []string, timeout time.Duration) error {
+	queries := []*query{w.buildFullQuery()}
+	for _, baseURL := range urls {
+		for _, isFollower := range []bool{false, true} {
+			if err := w.verifyLastVersions(baseURL, queries, isFollower, time.Now().Add(timeout)); err != nil {
+				return err
 			}
 		}
 	}

@@ -81,6 +81,14 @@ var allFields = []int{0, 1, 2, 3, 4}
 
 func getCurrentTime() int64 { return time.Now().UnixMilli() / timeGrid * timeGrid }
 
+// getQueryTime returns the time for which queries are drawn. It stops with the writes, or the short windows of a later check would be empty.
+func (w *Workload) getQueryTime() int64 {
+	if endTime := w.writeEndTime.Load(); endTime != 0 {
+		return min(endTime, getCurrentTime())
+	}
+	return getCurrentTime()
+}
+
 func formatTime(milliseconds int64) string {
 	return strconv.FormatFloat(convertToSeconds(milliseconds), 'f', 3, 64)
 }
@@ -118,7 +126,7 @@ func (w *Workload) drawQuery(random *rand.Rand, kind string) *query {
 	case slices.Contains(reportKinds, kind):
 		return w.drawReport(random, kind)
 	}
-	return w.drawPanel(random, kind, getCurrentTime())
+	return w.drawPanel(random, kind, w.getQueryTime())
 }
 
 // drawPanel favors a few turbines and fields, so that queries repeat and caches are used.

@@ -14,7 +14,7 @@ func (w *Workload) drawReport(random *rand.Rand, kind string) *query {
 		q.turbines = []*turbine{pickRandom(random, w.turbines...)}
 	}
 	selector := w.formatSelector(q.turbines, q.fields)
-	now := getCurrentTime()
+	now := w.getQueryTime()
 	step := pickRandom(random, day, hour, 10*minute, minute, 10*second)
 	switch kind {
 	case "energy":

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
@@ -34,7 +35,8 @@ func startDashboards(t *testing.T, cluster *harness.Cluster, options dashboard.O
 }
 
 // finishDashboards ends the workload on a cluster without faults, and requires that no answer was wrong.
-// It calls finishOthers before it checks the final state on every node, because nodes that writes saturate refuse long queries.
+// Every node must answer the query of all data while the other workloads run. The remaining queries follow finishOthers,
+// because nodes that writes saturate admit too few long queries for them.
 func finishDashboards(t *testing.T, cluster *harness.Cluster, dashboards *dashboard.Workload, finishOthers func()) {
 	t.Helper()
 	err := dashboards.Finish(harness.Timeout)
@@ -46,6 +48,9 @@ func finishDashboards(t *testing.T, cluster *harness.Cluster, dashboards *dashbo
 			t.Errorf("the dashboards made %d operations of kind %s, too few to check anything", counts[kind], kind)
 		}
 	}
+	startTime := time.Now()
+	requireNoError(t, dashboards.VerifyFullQuery(cluster.URLs(), harness.Timeout))
+	t.Logf("all nodes answered the full query under load in %v", time.Since(startTime))
 	finishOthers()
 	requireNoError(t, dashboards.VerifyAllNodes(cluster.URLs(), harness.Timeout))
 }
