@@ -15,6 +15,7 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"os/signal"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,6 +35,7 @@ type job struct {
 func main() {
 	log.SetFlags(0)
 	log.SetPrefix("schedule: ")
+	exitOnSignals()
 	name := flag.String("name", "", "run the command as one job with this name, instead of as a test executable")
 	coreCount := flag.Int("cores", minLoadCoreCount, "number of cores of the job of -name")
 	flag.Parse()
@@ -58,6 +60,18 @@ func main() {
 	if !isPassed {
 		os.Exit(1)
 	}
+}
+
+// exitOnSignals turns a terminating signal into exit status 1, which also kills the jobs.
+// For a tool that dies of a signal, go tool exits with status 0, and go test then prints ok.
+func exitOnSignals() {
+	signals := make(chan os.Signal, 1)
+	for _, terminating := range []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM} {
+		if !signal.Ignored(terminating) {
+			signal.Notify(signals, terminating)
+		}
+	}
+	go func() { log.Fatalf("signal: %v", <-signals) }()
 }
 
 // runJobs starts each job as soon as it has cores, and returns once all have ended.
