@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -28,11 +27,8 @@ type leaderProbe struct {
 }
 
 // CheckReady returns nil if the node can route a write to a leader of every shard
-// and none of its replicas is recovering, and otherwise the reason.
+// and none of its replicas is recovering, and otherwise the reason. The node must be started.
 func (n *Node) CheckReady(ctx context.Context) error {
-	if !n.isStarted.Load() {
-		return errors.New(n.Agent.Member.WaitReason())
-	}
 	if err := n.Agent.Cache.CheckStale(); err != nil {
 		return err
 	}

@@ -20,13 +20,17 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/node"
 )
 
-// registerHealthRoutes adds the routes that work before the node has started.
-func registerHealthRoutes(routes *routeTable, n *node.Node) {
+// registerReadyRoutes must share a table with the API's routes, so that a node never reports readiness before it serves them.
+func registerReadyRoutes(routes *routeTable, n *node.Node) {
 	handleReady := func(response http.ResponseWriter, request *http.Request) {
 		writeResult(response, map[string]string{"status": "ready"}, n.CheckReady(request.Context()))
 	}
 	routes.add("GET /ready", rolePublic, handleReady)
 	routes.add("OPTIONS /ready", rolePublic, handleReady) // The default method of haproxy's health check.
+}
+
+// registerDiagnosticRoutes adds the routes that work before the node has started.
+func registerDiagnosticRoutes(routes *routeTable, n *node.Node) {
 	routes.add("GET /metrics", roleRead, promhttp.HandlerFor(n.Registry, promhttp.HandlerOpts{}).ServeHTTP)
 	routes.add("GET /debug/pprof/", roleAdmin, pprof.Index)
 	routes.add("GET /debug/pprof/profile", roleAdmin, pprof.Profile)

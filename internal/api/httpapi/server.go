@@ -20,7 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/poller"
 )
 
-// Server is a node's HTTP listener. Until Activate, it serves only the health
+// Server is a node's HTTP listener. Until Activate, it serves only the diagnostic
 // routes and answers 503 to all else, so that clients keep their batches.
 type Server struct {
 	node                     *node.Node
@@ -64,11 +64,11 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}, config.Memory)
 	routes := &routeTable{}
-	registerHealthRoutes(routes, n)
+	registerDiagnosticRoutes(routes, n)
 	routes.add("/", rolePublic, func(response http.ResponseWriter, _ *http.Request) {
 		writeRejection(response, n.Agent.Member.WaitReason())
 	})
-	s.setRoutes(routes)
+	s.handler.Store(new(s.buildHandler(routes)))
 	go func() {
 		if err := s.server.Serve(); !errors.Is(err, http.ErrServerClosed) {
 			s.failure <- err
@@ -79,14 +79,14 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 
 // Activate serves all routes. The node must be started.
 func (s *Server) Activate() {
-	s.setRoutes(s.buildRoutes())
-	s.handler.Store(new(addClusterHeader(s.node.Writer.Cluster(), *s.handler.Load())))
+	s.handler.Store(new(addClusterHeader(s.node.Writer.Cluster(), s.buildHandler(s.buildRoutes()))))
 	s.server.SetRefuser(newRefuser(s.node.Queries, s.node.Writer))
 }
 
 func (s *Server) buildRoutes() *routeTable {
 	routes := &routeTable{}
-	registerHealthRoutes(routes, s.node)
+	registerReadyRoutes(routes, s.node)
+	registerDiagnosticRoutes(routes, s.node)
 	registerClusterRoutes(routes, s.node.Agent, s.node.Tokens)
 	registerDirectoryRoutes(routes, s.node.Router)
 	registerShardRoutes(routes, s.node.Agent)
@@ -104,7 +104,7 @@ func (s *Server) buildRoutes() *routeTable {
 	return routes
 }
 
-func (s *Server) setRoutes(routes *routeTable) {
+func (s *Server) buildHandler(routes *routeTable) http.Handler {
 	for index, current := range routes.routes {
 		if current.role == roleWrite {
 			routes.routes[index].handler = s.slowWriters.guardWrite(current.handler)
@@ -112,7 +112,7 @@ func (s *Server) setRoutes(routes *routeTable) {
 			routes.routes[index].handler = addNodeHeader(s.node.Agent.Local.Self.Name, s.slowReaders.guardRead(current.handler))
 		}
 	}
-	s.handler.Store(new(s.access.buildHandler(routes)))
+	return s.access.buildHandler(routes)
 }
 
 // Shutdown stops accepting connections, and lets running requests finish until ctx ends.
