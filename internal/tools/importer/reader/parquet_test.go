@@ -47,6 +47,17 @@ func TestParquetTimestampFieldsAreNanoseconds(t *testing.T) {
 		`{} a=1709287100000000000i,b=1709287100000000000i,c=1709287100000000000i,d="9999-12-31T00:00:00Z" 2024-03-01T10:00:00Z`)
 }
 
+func TestRejectedParquetTimestampIsNamedWithItsCause(t *testing.T) {
+	type reading struct {
+		Time  int64   `parquet:"time,timestamp(millisecond:local)"`
+		Power float64 `parquet:"power"`
+	}
+	requireRows(t, encodeRows(t, reading{1729992600e3, 1.5}, reading{1729996200e3, 2.5}, reading{253402214400e3, 3.5}), Options{TimeZone: "Europe/Berlin"},
+		`{} power=1.5 2024-10-26T23:30:00Z
+rejected 2: time "2024-10-27 02:30:00": `+errRepeatedTime.Error()+`
+rejected 3: time "9999-12-31T00:00:00Z": `+errTimeRange.Error())
+}
+
 // truncateEmptyPages gives the pages without values no compressed bytes at all, as parquet-java does.
 func truncateEmptyPages(t *testing.T, content []byte) (truncatedCount int) {
 	opened, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)))

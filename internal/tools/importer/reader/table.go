@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -150,7 +151,11 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 	if candidates.later != timestamp {
 		timestamp, err = c.selectTimestamp(line, candidates, fieldName)
 		if err != nil {
-			return fmt.Errorf("time %.64q: %w", c.timeText, err)
+			text := string(c.timeText)
+			if c.times.isDeclared { // A Parquet timestamp has no text.
+				text = time.Unix(0, candidates.earlier).In(c.times.zone).Format(time.DateTime)
+			}
+			return fmt.Errorf("time %.64q: %w", text, err)
 		}
 	}
 	if !c.sink.beginRow(c.key, timestamp) {
@@ -231,6 +236,9 @@ func (c *converter) parseTime(cells []row.Value) (parsed instant, err error) {
 	cell := &cells[c.timeColumn]
 	if cell.Kind == row.KindInt && c.times.unit != 0 && !c.times.isSerial && c.clockColumn < 0 {
 		return c.times.convertCount(int64(cell.Bits))
+	}
+	if c.times.isDeclared && cell.Kind == row.KindString { // See convertTimestamp.
+		return parsed, fmt.Errorf("time %q: %w", cell.Text, errTimeRange)
 	}
 	text := trimCell(formatValue(cell))
 	if c.clockColumn >= 0 {
