@@ -7,38 +7,14 @@
 # after it. DAYS is the length of the history (default: 30). UNIQUE becomes a new condition in each request, so that no result is cached.
 # With CACHED=1 it stays the same, as in a dashboard that refreshes.
 set -euo pipefail
-if (($# < 3)); then
-	sed -n '2,/^set /s/^# \?//p' "$0" >&2
-	exit 2
-fi
-urls=("$1" "$2") now=$3 pattern=${4:-.} days=${DAYS:-30}
+# shellcheck source=bench/query-timing.sh
+source "$(dirname "$0")/query-timing.sh"
+now=$3 days=${DAYS:-30}
 
-# time_requests URL COUNT STATEMENT prints the status, seconds and bytes of COUNT requests on one connection.
-time_requests() {
-	local index statement separator=
-	for ((index = 0; index < $2; index++)); do
-		statement=${3//UNIQUE/\"unique\"::tag != \'${CACHED:-$RANDOM}\'}
-		printf '%surl = "%s/query?db=bench&epoch=ms"\ndata-urlencode = "q=%s"\noutput = /dev/null\nmax-time = 120\n' "$separator" "$1" "${statement//\"/\\\"}"
-		printf '%s\n' 'write-out = "%{http_code} %{time_total} %{size_download}\n"'
-		separator=$'next\n'
-	done | curl -s --config - || true
-}
+format_parameter() { echo "q=${1//UNIQUE/\"unique\"::tag != \'${CACHED:-$RANDOM}\'}"; }
 
-# compare_query NAME COUNT STATEMENT runs three rounds of COUNT requests on each server.
-compare_query() {
-	[[ $1 =~ $pattern ]] || return 0
-	local results=('' '') index
-	for _ in 1 2 3; do
-		for index in 0 1; do
-			results[index]+=$(time_requests "${urls[index]}" "$2" "$3")$'\n'
-		done
-	done
-	for index in 0 1; do
-		printf '%s' "${results[index]}" | sort -gk2 | awk '{ times[NR] = 1000 * $2; failures += $1 != 200; bytes = $3 }
-			END { print times[int((NR + 1) / 2)], times[NR], bytes, failures }'
-	done | paste -s | awk -v name="$1" '{ printf "%-18s %9.2f (worst %8.1f, %8d B) %9.2f (worst %8.1f, %8d B)  ratio %7.2f  failed %d, %d\n",
-		name, $1, $2, $3, $5, $6, $7, $5 / $1, $4, $8 }'
-}
+# compare_query NAME COUNT STATEMENT
+compare_query() { compare_requests "$1" "$2" '/query?db=bench&epoch=ms' "$3"; }
 
 # format_range START END prints the condition of a panel, with times in seconds from UNIX_SECONDS.
 format_range() { echo "UNIQUE AND time >= $((now + $1))123ms AND time <= $((now + $2))123ms"; }

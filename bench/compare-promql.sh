@@ -6,43 +6,19 @@
 # Both servers need the history profile up to UNIX_SECONDS, and the fleet profile before it. HOUR_TURBINE is a
 # turbine with a full hour (default: t00007). UNIQUE becomes a new matcher in each request, so that no result is cached.
 set -euo pipefail
-if (($# < 3)); then
-	sed -n '2,/^set /s/^# \?//p' "$0" >&2
-	exit 2
-fi
-urls=("$1" "$2") now=$3 pattern=${4:-.}
+# shellcheck source=bench/query-timing.sh
+source "$(dirname "$0")/query-timing.sh"
+now=$3
 day=86400
 end=$(((now / day + 1) * day))
 instant="query?time=$now"
 year="query_range?start=$((end - 364 * day))&end=$end&step=$day"
 month="query_range?start=$((end - 30 * day))&end=$end&step=3600"
 
-# time_requests URL COUNT EXPRESSION prints the status, seconds and bytes of COUNT requests on one connection.
-time_requests() {
-	local index expression separator=
-	for ((index = 0; index < $2; index++)); do
-		expression=${3/UNIQUE/unique!=\"$RANDOM\"}
-		printf '%surl = "%s"\ndata-urlencode = "query=%s"\noutput = /dev/null\nmax-time = 120\n' "$separator" "$1" "${expression//\"/\\\"}"
-		printf '%s\n' 'write-out = "%{http_code} %{time_total} %{size_download}\n"'
-		separator=$'next\n'
-	done | curl -s --config - || true
-}
+format_parameter() { echo "query=${1/UNIQUE/unique!=\"$RANDOM\"}"; }
 
-# compare_query NAME COUNT PATH EXPRESSION runs three rounds of COUNT requests on each server.
-compare_query() {
-	[[ $1 =~ $pattern ]] || return 0
-	local results=('' '') index
-	for _ in 1 2 3; do
-		for index in 0 1; do
-			results[index]+=$(time_requests "${urls[index]}/api/v1/$3" "$2" "$4")$'\n'
-		done
-	done
-	for index in 0 1; do
-		printf '%s' "${results[index]}" | sort -gk2 | awk '{ times[NR] = 1000 * $2; failures += $1 != 200; bytes = $3 }
-			END { print times[int((NR + 1) / 2)], times[NR], bytes, failures }'
-	done | paste -s | awk -v name="$1" '{ printf "%-16s %9.2f (worst %8.1f, %8d B) %9.2f (worst %8.1f, %8d B)  ratio %7.2f  failed %d, %d\n",
-		name, $1, $2, $3, $5, $6, $7, $5 / $1, $4, $8 }'
-}
+# compare_query NAME COUNT PATH EXPRESSION
+compare_query() { compare_requests "$1" "$2" "/api/v1/$3" "$4"; }
 
 sensor='wind_speed{turbine="t00000",UNIQUE}' turbine=${HOUR_TURBINE:-t00007}
 compare_query turbine-latest 100 "$instant" "{turbine=\"$turbine\"}"
