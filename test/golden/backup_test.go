@@ -46,7 +46,7 @@ func TestEarlierBackupsRestore(t *testing.T) {
 		expected.requireBatchesApplyOnce(t, baseURL)
 
 		t.Log("its segments move to objects")
-		for _, arguments := range [][]string{{"tiering", "set", "file://" + objectDirectory, "--after", "0s"}, {"tiering", "run"}} {
+		for _, arguments := range [][]string{{"tiering", "set", "file://" + objectDirectory, "--after", "0s"}, {"tiering", "run"}, {"verify"}} {
 			_, err := node.Run(append(arguments, "--token", strings.TrimSpace(string(token)))...)
 			requireNoError(t, err)
 		}

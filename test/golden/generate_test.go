@@ -2,7 +2,6 @@ package golden
 
 import (
 	"cmp"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -73,6 +72,21 @@ func (m model) buildSharedRows(startSecond, secondCount int64) string {
 			value := m.random.Int64N(100)
 			fmt.Fprintf(&lines, "turbine,turbine=%s level=%di %d\n", turbine, value, second*1e9)
 			m.values[readingKey{turbine, "level", second}] = value
+		}
+	}
+	return lines.String()
+}
+
+// buildGroupedRows returns lines of one source with two groups of fields, each at its own irregular times. From cluster format 6 on, a block has a timestamp list for each.
+func (m model) buildGroupedRows(startSecond, secondCount, maxGapSeconds int64) string {
+	var lines strings.Builder
+	for group := range 2 {
+		for second := startSecond; second < startSecond+secondCount; second += 1 + m.random.Int64N(maxGapSeconds) {
+			for index := range 4 {
+				field, value := fmt.Sprintf("group%d_%d", group, index), m.random.Int64N(4)
+				fmt.Fprintf(&lines, "turbine,turbine=t6 %s=%di %d\n", field, value, second*1e9)
+				m.values[readingKey{"t6", field, second}] = value
+			}
 		}
 	}
 	return lines.String()
@@ -168,6 +182,7 @@ func TestGenerate(t *testing.T) {
 	}
 	flushAfter(writeBatch)
 	expireReadings(t, cluster)
+	writeLines(t, node.URL, "", written.buildGroupedRows(firstSecond, 3600, 20))
 	writeCorrectedBatch("merged")
 	for batchCount := 0; !hasBaseManifest(t, node); batchCount++ {
 		if batchCount == maxBatchCount {
@@ -202,8 +217,6 @@ func TestGenerate(t *testing.T) {
 	node.Kill()
 
 	expected.Token, expected.Series = strings.TrimSpace(token), summarizeSeries(written.listReadings())
-	encoded, err := json.MarshalIndent(expected, "", "  ")
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, expectationFile), encoded, 0o644))
+	writeExpectation(t, node.DataDirectory, expected)
 	createArchive(t, *archivePath, node.DataDirectory)
 }

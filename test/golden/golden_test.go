@@ -21,7 +21,8 @@ import (
 // An archive holds the data directory of a one-node cluster, with this file added to it.
 const expectationFile = "expectation.json"
 
-const allSeries = `{__name__!=""}`
+// allSeries omits the ended series, whose staleness markers line protocol cannot express.
+const allSeries = `{__name__!="",turbine!="ended"}`
 
 var client = apiclient.New(harness.Timeout)
 
@@ -34,6 +35,16 @@ type expectation struct {
 	Batches map[string]string `json:"batches"`
 	// HasExpiredSeries means that the directory holds the rollups of the expired series.
 	HasExpiredSeries bool `json:"has_expired_series"`
+	// ExpiredCounts maps a name of Series to the number of its numeric readings that only rollups hold.
+	ExpiredCounts map[string]int `json:"expired_counts,omitempty"`
+
+	// The remaining fields are set in the tiered archives.
+	ScopedToken  string `json:"scoped_token,omitempty"`
+	RevokedToken string `json:"revoked_token,omitempty"`
+	// ScopedBatch is the body that ScopedToken has written with scopedBatchID, and then corrected.
+	ScopedBatch string `json:"scoped_batch,omitempty"`
+	// Cursor is a cursor of the change feed from before the write of changedValue.
+	Cursor string `json:"cursor,omitempty"`
 }
 
 type seriesSummary struct {
@@ -91,8 +102,17 @@ func (e expectation) requireReadings(t *testing.T, baseURL string) {
 	if actual := summarizeSeries(readings); len(actual) == 0 || !reflect.DeepEqual(actual, e.Series) {
 		t.Fatalf("series = %v, expected %v", actual, e.Series)
 	}
-	// This query reads the rollups of the segments that have them.
-	aggregates, err := client.ReadAggregate(baseURL, apiclient.Query{Selector: allSeries, Parameters: url.Values{"step": {"1h"}, "functions": {"count"}}})
+	e.requireCounts(t, baseURL, "1h")
+	e.requireCounts(t, baseURL, "10m")
+	if e.HasExpiredSeries {
+		requireExpiredAggregates(t, baseURL)
+	}
+}
+
+// requireCounts reads the rollups of the segments that have them.
+func (e expectation) requireCounts(t *testing.T, baseURL, step string) {
+	t.Helper()
+	aggregates, err := client.ReadAggregate(baseURL, apiclient.Query{Selector: allSeries, Parameters: url.Values{"step": {step}, "functions": {"count"}}})
 	requireNoError(t, err)
 	counts := map[string]int{}
 	for _, series := range aggregates {
@@ -101,12 +121,9 @@ func (e expectation) requireReadings(t *testing.T, baseURL string) {
 		}
 	}
 	for name, summary := range e.Series {
-		if counts[name] != summary.NumberCount {
-			t.Errorf("%s: count = %d, expected %d", name, counts[name], summary.NumberCount)
+		if expectedCount := summary.NumberCount + e.ExpiredCounts[name]; counts[name] != expectedCount {
+			t.Errorf("%s: count by %s = %d, expected %d", name, step, counts[name], expectedCount)
 		}
-	}
-	if e.HasExpiredSeries {
-		requireExpiredAggregates(t, baseURL)
 	}
 }
 
@@ -134,13 +151,17 @@ func addToken(baseURL, token string) string {
 	return strings.Replace(baseURL, "://", "://user:"+token+"@", 1)
 }
 
-// forEachArchive runs a subtest for each file of testdata that matches pattern.
-func forEachArchive(t *testing.T, pattern string, run func(t *testing.T, archive string)) {
+func listArchives(t *testing.T, pattern string) []string {
 	archives, err := filepath.Glob(filepath.Join("testdata", pattern))
 	if len(archives) == 0 {
 		t.Fatalf("testdata holds no %s (error: %v)", pattern, err)
 	}
-	for _, archive := range archives {
+	return archives
+}
+
+// forEachArchive runs a subtest for each file of testdata that matches pattern.
+func forEachArchive(t *testing.T, pattern string, run func(t *testing.T, archive string)) {
+	for _, archive := range listArchives(t, pattern) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			t.Parallel()
 			run(t, archive)
@@ -163,6 +184,7 @@ func TestEarlierDataDirectoriesOpen(t *testing.T) {
 			}
 			expected.requireReadings(t, baseURL)
 			expected.requireBatchesApplyOnce(t, baseURL)
+			runCommand(t, node, "verify", "--token", expected.Token)
 			node.Stop()
 		}
 	})
