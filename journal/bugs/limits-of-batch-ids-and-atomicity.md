@@ -35,6 +35,6 @@ It was not kept: a legal request would disturb other shards and may never commit
 
 ## A retry without an ID undoes a correction
 
-No fix exists. The requests A, B, A are the same bytes whether the third is a late retry or a deliberate reversal. The brief requires that the later write wins, so the reversal must be stored.
+No fix exists. The requests A, B, A are the same bytes whether the third is a late retry or a deliberate reversal. The store promises that the later write wins, so the reversal must be stored.
 
 **Test.** `TestOnlyAnIDKeepsARetryFromOverwritingACorrection`.
