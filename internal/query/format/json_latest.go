@@ -2,6 +2,7 @@ package format
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
@@ -150,9 +151,13 @@ func (w *jsonWriter) appendSource(dst []byte, readings *query.LatestReadings) []
 	names := printer.beginSource(readings.Names)
 	for start := 0; start < len(readings.Timestamps); start += blockValues {
 		end := min(start+blockValues, len(readings.Timestamps))
+		// A page of the text cache is not in the processor's cache, and joinSeries alone is too short to hide its misses.
+		printer.timestamps.prefetchAddress = uintptr(unsafe.Pointer(unsafe.SliceData(dst))) + uintptr(len(dst))
 		printer.timestamps.printTimestamps(readings.Timestamps[start:end], &w.table)
+		printer.values.prefetchAddress = printer.timestamps.prefetchAddress
 		printer.values.printValues(&readings.Values, start, end)
 		dst, names = printer.appendBlock(dst, names, readings.Timestamps[start:end])
 	}
+	printer.timestamps.prefetchAddress, printer.values.prefetchAddress = 0, 0
 	return dst
 }

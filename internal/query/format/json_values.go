@@ -24,6 +24,9 @@ type valueTexts struct {
 	keepsNaNBits     bool // An unusual NaN is printed with its bits, as in CSV.
 	// repeated describes the texts if they are all of one timestamp. Consecutive sources of one device share theirs.
 	repeated repeatedTimestamp
+	// prefetchAddress, unless 0, is the next cache line of the output, which the kernels prefetch while they compute, and advance.
+	// It is never dereferenced, so it may pass the end of a buffer.
+	prefetchAddress uintptr
 }
 
 type repeatedTimestamp struct {

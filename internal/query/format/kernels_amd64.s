@@ -192,9 +192,15 @@ TEXT ·joinSeries(SB), NOSPLIT, $0-48
 	VMOVDQU (AX), Y10
 	VMOVDQU 32(AX), Y11
 	VMOVDQU 64(AX), Y12
+	MOVQ    SeriesPrinter_values+valueTexts_prefetchAddress(SI), R15
+	TESTQ   R15, R15
+	CMOVQEQ DI, R15
 	XORL    DX, DX
 
 next:
+	PREFETCHT0 (R15)
+	ADDQ       $64, R15
+
 	VMOVDQU Y9, (DI)
 	ADDQ    R13, DI
 	CMPQ    R13, $32

@@ -59,23 +59,24 @@ GLOBL laneIndexes<>(SB), RODATA|NOPTR, $8
 
 // BEGIN takes the destination in DI. It sets the registers that the other macros use, and Z31 to zero and Z30 to one.
 #define BEGIN \
-	MOVQ             valueTexts_text(DI), R8;    \
-	XORQ             CX, CX;                     \
-	XORL             R9, R9;                     \
-	VPXORQ           Z31, Z31, Z31;              \
-	VPTERNLOGQ       $0xff, Z30, Z30, Z30;       \
-	VPSRLQ           $63, Z30, Z30;              \
-	VPBROADCASTQ     hundredth<>(SB), Z29;       \
-	VPBROADCASTQ     hundred<>(SB), Z28;         \
-	VPBROADCASTQ     tenth<>(SB), Z27;           \
-	VPBROADCASTQ     tens<>(SB), Z26;            \
-	VPBROADCASTQ     floatReciprocal<>(SB), Z25; \
-	VPBROADCASTQ     hundredMillion<>(SB), Z24;  \
-	VPMOVZXBQ        slotLanes<>(SB), Z23;       \
-	VPADDQ.BCST      two<>(SB), Z23, Z22;        \
-	VPADDQ.BCST      two<>(SB), Z22, Z22;        \
-	VPMOVZXBQ        laneIndexes<>(SB), Z21;     \
-	VPMULUDQ.BCST    slotBytes<>(SB), Z21, Z21;  \
+	MOVQ             valueTexts_prefetchAddress(DI), R12; \
+	MOVQ             valueTexts_text(DI), R8;             \
+	XORQ             CX, CX;                              \
+	XORL             R9, R9;                              \
+	VPXORQ           Z31, Z31, Z31;                       \
+	VPTERNLOGQ       $0xff, Z30, Z30, Z30;                \
+	VPSRLQ           $63, Z30, Z30;                       \
+	VPBROADCASTQ     hundredth<>(SB), Z29;                \
+	VPBROADCASTQ     hundred<>(SB), Z28;                  \
+	VPBROADCASTQ     tenth<>(SB), Z27;                    \
+	VPBROADCASTQ     tens<>(SB), Z26;                     \
+	VPBROADCASTQ     floatReciprocal<>(SB), Z25;          \
+	VPBROADCASTQ     hundredMillion<>(SB), Z24;           \
+	VPMOVZXBQ        slotLanes<>(SB), Z23;                \
+	VPADDQ.BCST      two<>(SB), Z23, Z22;                 \
+	VPADDQ.BCST      two<>(SB), Z22, Z22;                 \
+	VPMOVZXBQ        laneIndexes<>(SB), Z21;              \
+	VPMULUDQ.BCST    slotBytes<>(SB), Z21, Z21;           \
 	VPBROADCASTQ     minusSign<>(SB), Z20
 
 // SELECT_LANES sets K1 to the lanes from index CX on that are below the count in BX.
@@ -167,13 +168,20 @@ GLOBL laneIndexes<>(SB), RODATA|NOPTR, $8
 	VPADDQ.BCST groupBytes<>(SB), Z21, Z21
 
 // NEXT_GROUP repeats a pass for the next eight slots, and then rewinds for the next pass.
+// Unless R12 is 0, it prefetches three cache lines from there.
 #define NEXT_GROUP(pass) \
-	ADDQ $(8*const_numberSlotBytes), R8; \
-	ADDQ $8, CX;                         \
-	CMPQ CX, BX;                         \
-	JB   pass;                           \
-	MOVQ valueTexts_text(DI), R8;        \
-	XORL CX, CX
+	TESTQ      R12, R12;                       \
+	JZ         5(PC);                          \
+	PREFETCHT0 (R12);                          \
+	PREFETCHT0 64(R12);                        \
+	PREFETCHT0 128(R12);                       \
+	ADDQ       $192, R12;                      \
+	ADDQ       $(8*const_numberSlotBytes), R8; \
+	ADDQ       $8, CX;                         \
+	CMPQ       CX, BX;                         \
+	JB         pass;                           \
+	MOVQ       valueTexts_text(DI), R8;        \
+	XORL       CX, CX
 
 // Between passes, the slots of a group hold up to three vectors, and then these masks and the scales.
 #define PRINTABLE 192(R8)
@@ -384,6 +392,7 @@ trim:
 
 	STORE_SLOTS
 	NEXT_GROUP(trim)
+	MOVQ  R12, valueTexts_prefetchAddress(DI)
 	TESTL R9, R9
 	SETNE hasRest+40(FP)
 	VZEROUPPER
@@ -407,6 +416,7 @@ next:
 	VPBROADCASTQ slotBytes<>(SB), Z9
 	STORE_SLOTS
 	NEXT_GROUP(next)
+	MOVQ         R12, valueTexts_prefetchAddress(DI)
 	TESTL        R9, R9
 	SETNE        hasRest+24(FP)
 	VZEROUPPER
