@@ -61,11 +61,34 @@ func (s *Summary) StandardDeviation() float64 { return s.unscale(math.Sqrt(s.M2 
 
 // Add adds one reading, unless its value is not numeric.
 func (s *Summary) Add(timestamp int64, value row.Value) {
-	if IsNumeric(value.Kind, value.Bits) {
+	number := Number{Kind: value.Kind, Bits: value.Bits}
+	if IsNumeric(value.Kind, value.Bits) && !s.addInteriorReading(timestamp, number) {
 		var single Summary
-		single.SetReading(timestamp, Number{Kind: value.Kind, Bits: value.Bits})
+		single.SetReading(timestamp, number)
 		s.Merge(&single)
 	}
+}
+
+// addInteriorReading is Merge for a reading that lies strictly between Min and Max, and needs neither scaling nor a tie-break.
+// For any other it reports false, and leaves s unchanged.
+func (s *Summary) addInteriorReading(timestamp int64, number Number) (isAdded bool) {
+	value := number.Float64()
+	isInterior := s.Count > 0 && s.Min.Float64() < value && value < s.Max.Float64()
+	if !isInterior || s.IsScaled || timestamp == s.FirstTimestamp || timestamp == s.LastTimestamp {
+		return false
+	}
+	sum, m2 := mergeMoments(float64(s.Count), s.Sum, s.M2, 1, value, 0)
+	if !IsFinite(sum + m2) {
+		return false
+	}
+	s.Count, s.Sum, s.M2 = s.Count+1, sum, m2
+	if timestamp < s.FirstTimestamp {
+		s.First, s.FirstTimestamp = number, timestamp
+	}
+	if timestamp > s.LastTimestamp {
+		s.Last, s.LastTimestamp = number, timestamp
+	}
+	return true
 }
 
 // Merge adds the readings of other, which must be disjoint from those of s.

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"fmt"
 	"math"
 	"math/big"
 	"math/rand/v2"
@@ -178,5 +179,40 @@ func BenchmarkAddColumn(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*column.Len()), "ns/value")
 		})
+	}
+}
+
+func TestAddEqualsMergeOfOneReading(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	extremes := []float64{math.NaN(), math.Inf(1), math.Inf(-1), math.MaxFloat64, -math.MaxFloat64, 1e200, -1e154, 5e-324}
+	for iteration := range 2000 {
+		source := valueSources[iteration%len(valueSources)]
+		var actual, expected Summary
+		for range 50 {
+			timestamp, value := random.Int64N(40)-20, source.next(random)
+			if iteration%3 == 0 && random.IntN(10) == 0 {
+				value = row.FloatValue(extremes[random.IntN(len(extremes))])
+			}
+			actual.Add(timestamp, value)
+			if IsNumeric(value.Kind, value.Bits) {
+				var single Summary
+				single.SetReading(timestamp, Number{Kind: value.Kind, Bits: value.Bits})
+				expected.Merge(&single)
+			}
+			// The shortest text of a float64 identifies it, and equals that of another NaN.
+			if actualText, expectedText := fmt.Sprint(actual), fmt.Sprint(expected); actualText != expectedText {
+				t.Fatalf("%s: adding %v at %d gives %s, expected %s", source.name, value, timestamp, actualText, expectedText)
+			}
+		}
+	}
+}
+
+func BenchmarkAdd(b *testing.B) {
+	timestamps, column := generateReadings(rand.New(rand.NewPCG(1, 2)), valueSources[1].next, 512)
+	for b.Loop() {
+		var summary Summary
+		for index, timestamp := range timestamps {
+			summary.Add(timestamp, row.Value{Kind: column.Kinds[index], Bits: column.Bits[index]})
+		}
 	}
 }
