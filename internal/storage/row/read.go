@@ -1,6 +1,9 @@
 package row
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // Row is the encoding of one source's values at one timestamp, header included.
 type Row []byte
@@ -106,7 +109,14 @@ func toBits(kind Kind, payload uint64) uint64 {
 func (r Row) Find(field FieldIndex) (value Value, found bool) {
 	foundOffset := 0
 	var current FieldIndex
+	lastField := field // Once past it, the search ends unless a jump may lead back.
 	for offset := HeaderBytes; offset < len(r); {
+		if current > lastField {
+			if !r.mayJumpBack(offset, field) {
+				break
+			}
+			lastField = math.MaxUint32
+		}
 		start := offset
 		tag := r[offset]
 		if Kind(tag>>3) < KindString {
@@ -131,6 +141,25 @@ func (r Row) Find(field FieldIndex) (value Value, found bool) {
 	cursor := Cursor{encoded: r, offset: foundOffset}
 	cursor.Next()
 	return cursor.Value, true
+}
+
+// mayJumpBack reports false only if no jump from offset on has a target of at most field. It needs no value's position, so it
+// reads 8 bytes at a time: such a jump has no payload, or its first payload byte is at most field.
+func (r Row) mayJumpBack(offset int, field FieldIndex) bool {
+	const lowBits, highBits, jumpTags = 0x0101010101010101, 0x8080808080808080, 0x0101010101010101 * uint64(KindJump) << 3
+	if field >= 127 {
+		return true
+	}
+	// markLess sets the high bit of each byte of word that is less than that of limits, and may set others.
+	markLess := func(word, limits uint64) uint64 { return (word - limits) &^ word }
+	limits := lowBits * uint64(field+1)
+	var marks uint64
+	for lastOffset := len(r) - 9; offset < len(r)-1; offset += 8 { // A value follows a jump, so the last byte is none.
+		window := (*[9]byte)(r[min(offset, lastOffset):])
+		tags := binary.LittleEndian.Uint64(window[:]) ^ jumpTags
+		marks |= markLess(tags, lowBits) | markLess(tags, 8*lowBits)&markLess(binary.LittleEndian.Uint64(window[1:]), limits)
+	}
+	return marks&highBits != 0
 }
 
 // FieldLimit returns one more than the greatest field index of a numbered row.
