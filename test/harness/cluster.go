@@ -108,6 +108,8 @@ func New(t testing.TB, options Options) *Cluster {
 	cluster.requireNoError(err)
 	cluster.witnessDirectory, err = os.MkdirTemp("/dev/shm", "sensorlog-test-")
 	cluster.requireNoError(err)
+	// The first call registers the removal of all temporary directories of t, which must follow the end of the nodes that write to them.
+	t.TempDir()
 	t.Cleanup(cluster.close)
 	if options.TLS {
 		cluster.issueCertificate()

@@ -92,7 +92,7 @@ func testUpgrade(t *testing.T, previousBinary string) {
 			runInParallel(t)
 			options := newCompactingOptions()
 			options.Binary = previousBinary
-			objectDirectory := t.TempDir() // It is removed after the nodes have stopped.
+			objectDirectory := t.TempDir()
 			cluster := harness.Start(t, options)
 			w, dashboards := startWorkload(t, cluster, load.Options{}), startDashboards(t, cluster, dashboard.Options{OmitsReports: true})
 			backups := newBackups(w, dashboards)
