@@ -9,7 +9,7 @@ so writes alone could leave a disk that no command freed. Another program could 
 |---|---|
 | Batches and flushes do not call the allocator | A standing demand reserves for them, and a poll turns it into a level that heartbeats carry. A write reads that level |
 | Rollups and rewrites reserve as they grow | Their size is unknown, and a rewrite's upper bound, its input, would refuse the deletion of a whole large segment. One job per priority may grow within the reserve, or all could fail together |
-| Final rollups get only half of the space for a rewrite | They stay, and can be larger than the readings. With all of it, a floor could block the deletion that would help |
+| Final rollups get only half of the space for a rewrite, [with one exception](#a-floor-after-batches-have-used-the-margin) | They stay, and can be larger than the readings. With all of it, a floor could block the deletion that would help |
 | A floor on a full disk invalidates the pending days | It otherwise waits for an update of the derived rollups, which frees nothing |
 | A follower is paused at a second, lower level | With one level, the first of three equal disks would lag just before the shard stops anyway |
 | Only batches are withheld, and only while commits go on | A follower that is current still gets the deletion. No rule for votes or commits changes |
@@ -72,6 +72,34 @@ The log did show real faults:
 
 The machine was shared and the concurrency differs, so the durations are only indicative. The changes of the second row were not measured one by one.
 A heartbeat at each election was tried in place of the follower's report. It changes the messages of every cluster, and three scripted simulations failed with it, two of them without progress for a minute. Those were not analyzed.
+
+## A floor after batches have used the margin
+
+`TestRemovalsFreeADiskThatWritesHaveFilled/retention` failed once in CI, with 376 KB free, and in none of 96 runs alone. Final rollups had the headroom of a catch-up: half of the rewrite and of the margin.
+But batches may use the whole margin, which leaves only the rewrite. Wherever the margin is the larger of the two, the rollups then had no space at all. In that test, they are about 400 and 250 KB.
+The simulation had missed it, presumably because its writes are too slow to use the margin.
+
+| Change | Reason | Test that fails without it |
+|---|---|---|
+| Final rollups have their own priority, which leaves half of the rewrite and no margin | Batches have stopped by then | `TestFloorWithinASegmentFreesSpaceAfterBatchesHaveUsedTheMargin` |
+| Final rollups that empty whole segments have the priority of a rewrite | Batches can exceed the margin. Such a file frees more than it takes | `TestRemovalsOfWholeSegmentsNeedOnlyTheSpaceForControl` |
+| Those get at most half of the segments' size, and half of the spare bytes | Rollups of sparse readings would take the space of a deletion | `TestFinalRollupsLargerThanTheirReadingsLeaveTheSpaceForADeletion` |
+| `status` calls a disk full only once it has no more than the space for control and flushes | A slightly larger overshoot made it say that deletions cannot help, with up to 991 KB free beside the ballast | `TestDiskWithSpaceBeyondControlAndFlushesIsNotReportedAsFull` |
+
+A poll every 100 instead of 25 ms reproduces both failures in the system test:
+
+| Version | Runs | Retention freed nothing | Wrong status |
+|---|---|---|---|
+| Before | 8 | 2 | 3 |
+| With the first three changes | 8 | 0 | 3 |
+| With all | 16 | 0 | 0 |
+
+The runs of a row were concurrent on four shared cores, so the last row wrote more slowly.
+
+Past the margin, a floor still frees nothing if it lies within every segment, if series are kept, or if the rollups exceed those limits.
+
+One append to the write-ahead log has failed with `ENOSPC` in such a test. Appends reserve nothing, and fail only once the ballast is gone too. At that test's rate, that takes a few tenths of a second without a poll,
+which a descheduled thread can cause. This is an explanation by reading, and was not reproduced. Counting the bytes of batches since the last poll would bound it, but changes the write path, and is not built.
 
 ## A paused follower beside a dead one
 

@@ -66,6 +66,9 @@ func (h *Host) computeBurstBytes(storedBytes int64) int64 {
 func (h *Host) RecordSpareBytes(spare diskspace.SpareBytes) {
 	// An exhausted follower resumes only with its whole margin. Until then it catches up by segments, which reserve their space.
 	h.maintenance.isDiskExhausted = spare[diskspace.Backlog] < 0
+	// Reclaim may use half of the space for control, so this compares the free space with that for control and flushes.
+	controlBytes := ComputeIdleDiskDemand(h.options.ControlBytes, len(h.sortedGroups), 0, 0).ControlBytes
+	h.maintenance.isDiskFull = h.maintenance.isDiskExhausted && spare[diskspace.Reclaim] <= controlBytes-controlBytes/2
 	wasExhausted := h.config.DiskLevel == consensus.DiskExhausted
 	h.maintenance.sealOnExhaustedDisk()
 	h.persistence.trimLog(spare[diskspace.Batch] < 0)

@@ -114,6 +114,22 @@ func TestPausedFollowerFlushesItsMemtable(t *testing.T) {
 	}
 }
 
+func TestDiskWithSpaceBeyondControlAndFlushesIsNotReportedAsFull(t *testing.T) {
+	h := newHostMesh(t).nodes[leaderNode+1]
+	demand := h.ComputeDiskDemand()
+	demand.RewriteBytes, demand.MarginBytes = 256<<10, 512<<10
+	for extraBytes, expected := range map[int64]bool{-1: true, 0: true, 1: false} {
+		var spare diskspace.SpareBytes
+		for priority := range spare {
+			spare[priority] = demand.ControlBytes + demand.FlushBytes + extraBytes - demand.Headroom(diskspace.Priority(priority))
+		}
+		h.RecordSpareBytes(spare)
+		if actual := h.DiskStatus().IsExhausted; actual != expected {
+			t.Errorf("with %d bytes beyond control and flushes, IsExhausted is %t, expected %t", extraBytes, actual, expected)
+		}
+	}
+}
+
 func TestExhaustedDiskKeepsNoSpareLogFiles(t *testing.T) {
 	m := newHostMesh(t)
 	m.writeRandomRows(80, 20, time.Second)

@@ -14,7 +14,7 @@ type DiskStatus struct {
 	WriteFailure error
 	// MergeFailure means that segments are not merged, so that deleted and expired data keeps its space.
 	MergeFailure error
-	// IsExhausted means that the free space and the ballast together are far below the disk reserve.
+	// IsExhausted means that the free space and the ballast together do not exceed the space for control and flushes.
 	IsExhausted bool
 }
 
@@ -41,7 +41,7 @@ func (g *group) isFlushFailing(now uint64) bool {
 
 // DiskStatus returns the present failures of the node's disk.
 func (h *Host) DiskStatus() (status DiskStatus) {
-	status.IsExhausted = h.maintenance.isDiskExhausted
+	status.IsExhausted = h.maintenance.isDiskFull
 	for _, g := range h.sortedGroups {
 		if g.isFlushFailing(h.now) {
 			status.WriteFailure = fmt.Errorf("flushing shard %d: %w", g.shard, g.flushFailure.err)

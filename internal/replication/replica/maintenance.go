@@ -38,7 +38,9 @@ type maintenance struct {
 	flushCount, mergeCount      int
 	hasFlushFailed, isScrubbing bool
 	// isDiskExhausted means that the last measurement left no space for a catch-up.
-	isDiskExhausted  bool
+	isDiskExhausted bool
+	// isDiskFull is DiskStatus.IsExhausted.
+	isDiskFull       bool
 	nextDiskSealTick uint64
 	nextSpaceLogTick uint64
 	// The cursors make flushes, merges and scrubs visit the groups in turn.

@@ -25,14 +25,18 @@ func (m *maintenance) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isD
 			jobs = append(jobs, func() error { return m.runner.Reclaim(ctx, current, stored) })
 		}
 	}
-	addRollupJob := func(task rollups.Task, priority diskspace.Priority) {
+	disk := m.store.directory.Disk
+	addRollupJob := func(task rollups.Task, space *diskspace.Reservation) {
 		if task != nil && current.CanWriteRollups() {
-			jobs = append(jobs, func() error { return m.runUrgentRollupJob(ctx, snapshot, task, priority) })
+			jobs = append(jobs, func() error { return m.runUrgentRollupJob(ctx, snapshot, task, space) })
 		}
 	}
-	addRollupJob(rollups.PlanCleanup(current), diskspace.Reclaim)
-	// Final rollups may be larger than the readings that they replace, so they leave room for a rewrite.
-	addRollupJob(rollups.PlanExpiry(current), diskspace.Backlog)
+	addRollupJob(rollups.PlanCleanup(current), disk.NewReservation(diskspace.Reclaim))
+	addRollupJob(rollups.PlanExpiry(current), disk.NewReservation(diskspace.Expiry))
+	// Final rollups that are much smaller than the segments that they empty free space, like a rewrite.
+	// They leave half of the spare bytes for the rewrites of those segments.
+	task, freedBytes := rollups.PlanSegmentExpiry(current)
+	addRollupJob(task, disk.NewLimitedReservation(diskspace.Reclaim, min(freedBytes, disk.Measure()[diskspace.Reclaim])/2))
 	if len(jobs) == 0 {
 		return false
 	}
@@ -55,9 +59,9 @@ func (m *maintenance) runRollupJob(ctx context.Context, snapshot *Snapshot, task
 	return err
 }
 
-// runUrgentRollupJob is runRollupJob for a task that may use the disk reserve.
-func (m *maintenance) runUrgentRollupJob(ctx context.Context, snapshot *Snapshot, task rollups.Task, priority diskspace.Priority) error {
-	space := rollups.Space{Reservation: m.store.directory.Disk.NewReservation(priority)}
+// runUrgentRollupJob is runRollupJob for a task that may use the disk reserve. It releases reservation.
+func (m *maintenance) runUrgentRollupJob(ctx context.Context, snapshot *Snapshot, task rollups.Task, reservation *diskspace.Reservation) error {
+	space := rollups.Space{Reservation: reservation}
 	defer space.Release()
 	return m.planner.Run(ctx, &snapshot.NewReader().rollups, task, space)
 }

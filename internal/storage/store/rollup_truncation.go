@@ -51,7 +51,7 @@ func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
 	for s.HasRollupsAfter(applied.Index) {
 		snapshot := s.pinDurable()
 		stored := snapshot.state.Version.SelectFinalsAfter(applied.Index)[0]
-		err := s.maintenance.runUrgentRollupJob(ctx, snapshot, rollups.PlanTruncation(stored), diskspace.Reclaim)
+		err := s.maintenance.runUrgentRollupJob(ctx, snapshot, rollups.PlanTruncation(stored), s.directory.Disk.NewReservation(diskspace.Reclaim))
 		snapshot.Release()
 		if errors.Is(err, ErrCorruption) || errors.Is(err, ErrSplitsRollup) {
 			// No peer can repair the input. Queries of its days fail, but the shard accepts writes.

@@ -157,7 +157,7 @@ func (m *maintenance) planStubInstall(current *manifest.Version) func(context.Co
 		pending = current.ListPendingSegments()
 		count := 1 + slices.IndexFunc(pending, func(stored *manifest.Segment) bool { return stored.Last.Index >= stub.Last.Index })
 		return func(ctx context.Context, snapshot *Snapshot) error {
-			return m.runUrgentRollupJob(ctx, snapshot, m.planner.PlanUpdate(pending[:count]), diskspace.Reclaim)
+			return m.runUrgentRollupJob(ctx, snapshot, m.planner.PlanUpdate(pending[:count]), m.store.directory.Disk.NewReservation(diskspace.Reclaim))
 		}
 	case current.FinalFloor < stub.FinalFloor():
 		return nil

@@ -20,7 +20,10 @@ type Priority uint8
 const (
 	// Reclaim is for a file whose completion frees at least its own size, such as a segment without its deleted data.
 	Reclaim Priority = iota
-	// Backlog is for the consequences of committed entries: a replica's catch-up, and the rollups that replace expired readings.
+	// Expiry is for the final rollups that replace expired readings. They may be larger than those, so they leave room for a rewrite.
+	// They leave no margin, because batches may have used all of it.
+	Expiry
+	// Backlog is for the consequences of committed entries, such as a replica's catch-up.
 	Backlog
 	// Batch is for new readings.
 	Batch
@@ -52,6 +55,8 @@ func (d Demand) Headroom(priority Priority) int64 {
 			return d.ControlBytes / 2
 		}
 		return d.FlushBytes + d.ControlBytes/2
+	case Expiry:
+		return d.FlushBytes + d.ControlBytes + d.RewriteBytes/2
 	case Backlog:
 		return d.FlushBytes + d.ControlBytes + (d.RewriteBytes+d.MarginBytes)/2
 	case Batch:
@@ -131,13 +136,19 @@ func (a *Allocator) measureAndLock() {
 type Reservation struct {
 	allocator *Allocator
 	priority  Priority
+	maxBytes  int64 // The limit of neededBytes.
 	// Allocator.mutex guards these fields.
 	remainingBytes, neededBytes int64
 }
 
 // NewReservation returns an empty reservation, which grows as its files are written. The caller must release it.
 func (a *Allocator) NewReservation(priority Priority) *Reservation {
-	return &Reservation{allocator: a, priority: priority}
+	return a.NewLimitedReservation(priority, unlimitedBytes)
+}
+
+// NewLimitedReservation is NewReservation for a job that gets at most maxBytes in total.
+func (a *Allocator) NewLimitedReservation(priority Priority, maxBytes int64) *Reservation {
+	return &Reservation{allocator: a, priority: priority, maxBytes: maxBytes}
 }
 
 // Reserve returns a reservation of sizeBytes, or an error that matches syscall.ENOSPC. The caller must release the result.
@@ -167,6 +178,9 @@ func (r *Reservation) require(sizeBytes int64, isGrowth bool) error {
 	if addedBytes > a.spare[r.priority] {
 		return fmt.Errorf("%w: a job lacks %d bytes, because it must leave %d free for more urgent writes",
 			syscall.ENOSPC, addedBytes-a.spare[r.priority], a.demand.Headroom(r.priority))
+	}
+	if r.neededBytes > r.maxBytes {
+		return fmt.Errorf("%w: a job needs %d bytes, and may use %d", syscall.ENOSPC, r.neededBytes, r.maxBytes)
 	}
 	if isGrowth && addedBytes > a.spare[Batch] {
 		if other := a.growing[r.priority]; other != nil && other != r {

@@ -45,7 +45,7 @@ func appendBytes(file vfs.File, sizeBytes int64) error {
 
 func TestEachPriorityLeavesSpaceForTheHigherOnes(t *testing.T) {
 	allocator, disk := newTestAllocator()
-	for _, priority := range []Priority{Cache, Optional, Batch, Backlog, Reclaim} {
+	for _, priority := range []Priority{Cache, Optional, Batch, Backlog, Expiry, Reclaim} {
 		reservation := allocator.NewReservation(priority)
 		file := reservation.Track(createFile(t, allocator.FS(), "/"+string('a'+rune(priority))))
 		err := appendBytes(file, 1024)

@@ -164,17 +164,51 @@ func (p *Planner) PlanAfterMerges(current *manifest.Version, nowSeconds int64) T
 	return PlanCleanup(current)
 }
 
-// planFinalization returns the task that extends the final rollups toward the readings floor, or nil.
-func planFinalization(current *manifest.Version) Task {
+// findFinalizableDays returns the expired days that the next final file may cover, or segment.NoTime.
+func findFinalizableDays(current *manifest.Version) row.TimeRange {
 	floor := current.FindFinalizableFloor()
 	if floor <= current.FinalFloor {
-		return nil
+		return segment.NoTime
 	}
 	days := row.TimeRange{Min: current.FinalFloor, Max: floor - 1}
 	if replacedFloor := findReplacedFloor(current); days.Min < replacedFloor {
 		days.Max = min(days.Max, replacedFloor-1)
 	}
+	return days
+}
+
+// planFinalization returns the task that extends the final rollups toward the readings floor, or nil.
+func planFinalization(current *manifest.Version) Task {
+	days := findFinalizableDays(current)
+	if days == segment.NoTime {
+		return nil
+	}
 	return func(j *job) error { return j.writeFinalRollups(j.choosePiece(days)) }
+}
+
+// PlanSegmentExpiry returns the task that finalizes the fewest days after which some segments hold only expired readings,
+// and the bytes that their rewrites then free. The task is nil if there are no such days, or if such a rewrite is already due.
+func PlanSegmentExpiry(current *manifest.Version) (task Task, freedBytes int64) {
+	days := findFinalizableDays(current)
+	if days == segment.NoTime || current.Keep != "" { // Kept series stay in their segments.
+		return nil, 0
+	}
+	for _, stored := range current.Segments {
+		if stored.ReadingCount == 0 || stored.IsStub() || stored.Damaged() || stored.Times.Max > days.Max {
+			continue
+		}
+		if stored.Times.Max < days.Min {
+			return nil, 0
+		}
+		if dayEnd := segment.LocateBucket(stored.Times.Max, segment.Day).Max; dayEnd < days.Max {
+			days.Max, freedBytes = dayEnd, 0
+		}
+		freedBytes += stored.Size - stored.Definitions.Length
+	}
+	if freedBytes == 0 {
+		return nil, 0
+	}
+	return func(j *job) error { return j.writeFinalRollups(days) }, freedBytes
 }
 
 // PlanExpiry returns the next task that the removal of expired readings waits for, or nil. It writes no derived rollups:
