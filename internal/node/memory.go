@@ -32,6 +32,9 @@ const (
 	// minHeadroomBytes may be allocated between two collections even at the limit. Without it they would run
 	// back to back on all idle cores, and delay the requests whose end frees the memory.
 	minHeadroomBytes = 12 << 20
+	// heapSampleBytes is the mean distance between the allocations in a heap profile. Go's default costs 0.4% of a busy node's CPU time.
+	heapSampleBytes        = 8 << 20
+	defaultHeapSampleBytes = 512 << 10
 )
 
 // ballast is never touched, so it occupies no physical memory. It keeps cycles
@@ -41,6 +44,9 @@ var ballast []byte
 // ConfigureMemory sets the garbage collector's targets for the process, unless
 // GOMEMLIMIT or GOGC do. limitBytes zero selects the default. It returns the value for Config.Memory.
 func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
+	if runtime.MemProfileRate == defaultHeapSampleBytes { // Otherwise GODEBUG has set it.
+		runtime.MemProfileRate = heapSampleBytes
+	}
 	machineBytes, err := readMachineMemory()
 	bufferBytes := limitBytes
 	switch {
