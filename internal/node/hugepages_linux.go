@@ -1,11 +1,16 @@
 package node
 
 import (
+	"bytes"
+	"os"
+	"reflect"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
@@ -27,6 +32,42 @@ func adviseNewRange(sizeBytes int64) uintptr {
 	// The advice fails only on a kernel without transparent huge pages.
 	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE)
 	return uintptr(unsafe.Pointer(&heap[0]))
+}
+
+// collapseProgram asks the kernel to map the executable's code and constants with huge pages of the page cache. A request runs
+// code from all over the program once, so with small pages it keeps missing the TLB. journal/huge-pages.md has the gain.
+// It takes about 0.1 s, and does nothing where the kernel or the file system cannot do that.
+func collapseProgram() {
+	setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	if err != nil || bytes.Contains(setting, []byte("[never]")) { // MADV_COLLAPSE ignores the setting.
+		return
+	}
+	for _, mapping := range listReadOnlyProgramMappings() {
+		// After the first advice, the kernel may collapse the pages later if the second fails.
+		for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, advice)
+		}
+	}
+}
+
+// listReadOnlyProgramMappings returns nil if /proc cannot be read.
+func listReadOnlyProgramMappings() []*procfs.ProcMap {
+	process, err := procfs.Self()
+	if err != nil {
+		return nil
+	}
+	mappings, err := process.ProcMaps()
+	codeAddress := reflect.ValueOf(prefaultHeap).Pointer()
+	index := slices.IndexFunc(mappings, func(mapping *procfs.ProcMap) bool {
+		return mapping.StartAddr <= codeAddress && codeAddress < mapping.EndAddr
+	})
+	if err != nil || index < 0 {
+		return nil
+	}
+	code := mappings[index]
+	return slices.DeleteFunc(mappings, func(mapping *procfs.ProcMap) bool {
+		return mapping.Dev != code.Dev || mapping.Inode != code.Inode || mapping.Perms.Write
+	})
 }
 
 const (

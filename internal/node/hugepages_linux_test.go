@@ -2,8 +2,10 @@ package node
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"os"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -42,4 +44,20 @@ func TestHeapGrowsIntoTheRangeWithHugePageAdvice(t *testing.T) {
 		t.Error("a new allocation has no huge page advice")
 	}
 	runtime.KeepAlive(allocated)
+}
+
+func TestProgramGetsHugePageAdviceExceptForItsVariables(t *testing.T) {
+	if setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); err != nil || bytes.Contains(setting, []byte("[never]")) {
+		t.Skip("the kernel has no transparent huge pages")
+	}
+	collapseProgram()
+	if !hasHugePageAdvice(t, reflect.ValueOf(ConfigureMemory).Pointer()) {
+		t.Error("the code has no huge page advice")
+	}
+	if !hasHugePageAdvice(t, uintptr(unsafe.Pointer(unsafe.StringData("a constant")))) {
+		t.Error("the constants have no huge page advice")
+	}
+	if hasHugePageAdvice(t, uintptr(unsafe.Pointer(&os.Stdout))) {
+		t.Error("the variables have huge page advice")
+	}
 }

@@ -3,3 +3,5 @@
 package node
 
 func adviseHugePages(int64) (prefault func()) { return func() {} }
+
+func collapseProgram() {}

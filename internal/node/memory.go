@@ -26,6 +26,9 @@ const (
 	MaxDefaultBudgetBytes = 4 << 30
 	// programBytes is the resident part of the executable, which the runtime does not count.
 	programBytes = 32 << 20
+	// hugeProgramBytes replaces programBytes from a limit of minHugeProgramLimit on, where collapseProgram makes all of it resident.
+	hugeProgramBytes    = 48 << 20
+	minHugeProgramLimit = 1 << 30
 	// gcPercent is below Go's default: the heap is mostly free of pointers, so a
 	// cycle is cheap and the headroom would be wasted.
 	gcPercent = 50
@@ -62,9 +65,14 @@ func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
 	ballastBytes := bufferBytes / 16
 	// A huge page stays resident while any of it is in use, which the runtime does not count. So the top of the heap gets none.
 	prefault := adviseHugePages(max(bufferBytes/2, bufferBytes-ballastBytes-8*programBytes))
+	residentProgramBytes := min(programBytes, limitBytes/8)
+	if limitBytes >= minHugeProgramLimit {
+		residentProgramBytes = hugeProgramBytes
+		go collapseProgram()
+	}
 	var runtimeLimitBytes int64
 	if os.Getenv("GOMEMLIMIT") == "" {
-		runtimeLimitBytes = limitBytes - min(programBytes, limitBytes/8)
+		runtimeLimitBytes = limitBytes - residentProgramBytes
 		debug.SetMemoryLimit(runtimeLimitBytes)
 	}
 	if os.Getenv("GOGC") == "" {
