@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
@@ -94,6 +95,38 @@ func TestLaterSelectorLowersOnlyTheFloorOfIntactSeries(t *testing.T) {
 			f.requireDays("mixed", 6, 20)
 			f.requireDays("text", 20)
 			f.compactFiles()
+		}
+	}
+}
+
+// The retry of a forgotten batch looks like an import of history, which a selector admits after a deletion.
+func TestLaterSelectorDoesNotRestoreExpiredBatchIDs(t *testing.T) {
+	for _, hasEarlierSelector := range []bool{false, true} {
+		f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
+		if hasEarlierSelector {
+			f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{"unrelated"}}))
+		}
+		header := row.BatchHeader{HasID: true, Key: makeBatchKey(1, 5*segment.Day)}
+		f.applyCommand(encodeNamedRows(header, 5*segment.Day, "t0"))
+		f.applyCommand(encodeNamedRows(row.BatchHeader{}, 20*segment.Day, "t0"))
+		deletion, err := EncodeDeletion([]string{`{turbine="t0"}`}, segment.Before(10*segment.Day))
+		requireNoError(t, err)
+		f.applyCommand(deletion)
+		f.applyCommand(encodeNamedRows(row.BatchHeader{}, 5*segment.Day, "t1"))
+		f.applyCommand(EncodeRetention(10*segment.Day, math.MinInt64))
+		f.compactFiles()
+		f.applyCommand(EncodeKeep(keep.Declaration{Version: 2, Selectors: []string{`{turbine="t0"}`}}))
+		f.applyCommand(f.examineKeptSeries())
+
+		_, rows, err := row.ParseBatch(encodeNamedRows(header, 5*segment.Day, "t0"))
+		requireNoError(t, err)
+		if expired := f.FindExpiredRows(rows, math.MinInt64); len(expired) > 0 {
+			t.Fatalf("the deleted rows %v are expired, expected none", expired)
+		}
+		state, _, err := f.Batches().FindOnDisk(header.Key)
+		requireNoError(t, err)
+		if isKnown := state != dedup.Absent; isKnown != hasEarlierSelector {
+			t.Fatalf("the batch ID is known: %v, expected %v", isKnown, hasEarlierSelector)
 		}
 	}
 }
