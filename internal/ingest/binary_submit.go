@@ -50,6 +50,11 @@ func (r *requestState) chargeUnroutedRows() error {
 
 // submitBinaryParts gives every part its outcome. It submits about MaxAtomicBytes at a time.
 func (r *requestState) submitBinaryParts() error {
+	if slices.ContainsFunc(r.binaryParts, func(part binaryPart) bool { return part.summary.Times.Min < r.retentionFloor }) {
+		if _, err := r.confirmRetentionFloor(); err != nil {
+			return err
+		}
+	}
 	for index := range r.binaryParts {
 		r.removeExpiredRows(&r.binaryParts[index])
 	}

@@ -108,6 +108,18 @@ func (r *requestState) checkTimestamp(timestamp int64) *lineProblem {
 	return nil
 }
 
+// confirmRetentionFloor precedes the refusal of a row below r.retentionFloor, and reports whether it has lowered that floor.
+func (r *requestState) confirmRetentionFloor() (isLowered bool, err error) {
+	confirmFloor := r.writer.config.ConfirmRetentionFloor
+	if confirmFloor == nil {
+		return false, nil
+	}
+	r.slot.Release()
+	previous := r.retentionFloor
+	r.retentionFloor = min(previous, confirmFloor())
+	return r.retentionFloor < previous, r.acquireSlot()
+}
+
 // addRow accepts extended, which is rows and one more row.
 func (r *requestState) addRow(extended []byte, destination destinationIndex, line, readingCount int) {
 	// A composite literal would be built on the stack and copied, and that copy stalls on its narrow stores.

@@ -84,6 +84,9 @@ type Config struct {
 	Memory *memory.Budget
 	// RetentionFloor returns the oldest timestamp that may be written. Nil accepts all.
 	RetentionFloor func() int64
+	// ConfirmRetentionFloor, unless nil, returns a floor that is not too high, as RetentionFloor may be after a change of the kept series.
+	// It may block for half a second, and is called only for a request with a row below RetentionFloor.
+	ConfirmRetentionFloor func() int64
 	// Format is the cluster's. Nil means the newest.
 	Format     *topology.ClusterFormat
 	Registerer prometheus.Registerer // Optional.

@@ -165,3 +165,32 @@ func TestKeptSeriesFollowRollupsFloor(t *testing.T) {
 	requireKeptData(restored.Nodes[0])
 	requireWrite(t, restored, restored.Nodes[0], apiclient.WriteRequest{Body: buildLine("power", 1, 29)})
 }
+
+// Collectors discard a line that gets 400, so a node that has missed a selector must not call its line expired.
+func TestNodeWithOutdatedSettingsDoesNotRefuseKeptLine(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Shards: 2, Proxies: true})
+	node, outdated := cluster.Nodes[0], cluster.Nodes[2]
+	applySettings := func(node *harness.Node, flags ...string) {
+		t.Helper()
+		cluster.WaitUntil("every shard has the settings", func() error {
+			output, err := node.Run(append([]string{"retention", "set", "--confirm"}, flags...)...)
+			if strings.Contains(output, "warning") {
+				return fmt.Errorf("output is %q", output)
+			}
+			return err
+		})
+	}
+	applySettings(outdated, "--readings", formatPeriod(10))
+	cluster.Isolate(outdated)
+	applySettings(node, "--keep", "power")
+
+	request := apiclient.WriteRequest{Body: buildLine("power", 1, 20), BatchID: "kept"}
+	if result := client.Write(outdated.URL, request); result.Status != http.StatusServiceUnavailable {
+		t.Fatalf("write to the isolated node: %+v, expected status 503", result)
+	}
+	cluster.ResetConnections()
+	cluster.Heal()
+	requireWrite(t, cluster, outdated, request)
+	requireRetainedCount(t, outdated, "power", 1)
+	requireRefusedWrite(t, cluster, outdated, apiclient.WriteRequest{Body: buildLine("wind_speed", 1, 20)}, "retention period")
+}

@@ -64,15 +64,6 @@ func (s settings) listRemovedKeep(next settings) []string {
 // HasKeptSeries reports whether this node's cluster map has a selector of kept series. Only the shards know their floors.
 func (s *Service) HasKeptSeries() bool { return s.current.Load().Keep != "" }
 
-// WriteFloor returns the timestamp below which no series may be written.
-func (s *Service) WriteFloor() int64 {
-	current := s.current.Load()
-	if current.Keep != "" {
-		return current.Floors.Rollups
-	}
-	return current.Floors.Readings
-}
-
 // examineKeptSeries finishes the due examinations of the shards that this node leads.
 func (s *Service) examineKeptSeries(ctx context.Context) (err error) {
 	shards, _ := s.listLedShards()

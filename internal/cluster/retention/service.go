@@ -73,6 +73,8 @@ type Service struct {
 	current atomic.Pointer[settings]
 	checked atomic.Pointer[checkedProblem]
 	clock   clockWatch
+
+	confirmation floorConfirmation
 }
 
 // NewService returns a Service for a node that is a member of a cluster.
