@@ -17,3 +17,13 @@ without touching it, advises that, and frees it for the heap to reuse.
 The gain is 13 to 18%. The cost is a longer first touch, visible in the first seconds of a cold start, and about 5% more resident memory.
 
 In the same profile, `append` growing each shard's entry slice by a quarter at a time took 8% of the CPU while memtables first filled. It now doubles.
+
+## The executable
+
+A query spends about 100 µs in code that it runs once, spread over 20 MB of text and 23 MB of type data and tables. `MADV_COLLAPSE` turns those mappings into huge pages of the page cache, in 0.14 s on a goroutine of its own.
+In two clusters whose nodes differed only in that, such code took 11 to 16% less time, and the replicas' code 7 to 11% less ([method](cold-memory.md#method)). In three more, the text alone gained less.
+In six later clusters, with the other changes of that entry, the query's code took only 8% less.
+
+The resident part of the executable grows from 33 to 44 MiB, so only a node with a limit of at least 1 GiB does it, and subtracts 48 MiB from the runtime's limit. Other processes of the same file then map the huge pages too:
+the overload test's nodes of 256 MiB peaked at 170 MiB instead of 164. It was measured on ext4 with Linux 7.3; a kernel without huge pages for files refuses the advice.
+Copying the text to anonymous memory would work there too, but hides the symbols from profilers, and was not built.
