@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
@@ -29,8 +30,8 @@ type RunStatus struct {
 
 // ContinueRun uploads for a short time what is due, whatever its size. An empty cursor begins a run. No node keeps its state.
 func (s *Service) ContinueRun(ctx context.Context, cursor string) (RunStatus, error) {
-	if s.settings.Load().URL == "" {
-		return RunStatus{}, rpc.Refusef("tiering is off; first run sensorlog tiering set")
+	if err := s.checkEnabled(ctx); err != nil {
+		return RunStatus{}, err
 	}
 	orders, err := decodeCursor(cursor, s.config.Cluster.Map().ShardCount)
 	if err != nil {
@@ -43,6 +44,24 @@ func (s *Service) ContinueRun(ctx context.Context, cursor string) (RunStatus, er
 			return RunStatus{Status: status, IsDone: isDone, Cursor: encodeCursor(orders, s.config.Cluster.Map().ShardCount)}, nil
 		}
 	}
+}
+
+// checkEnabled refuses only by the current map, since the cached one may lack settings that another node has just acknowledged.
+func (s *Service) checkEnabled(ctx context.Context) error {
+	if s.settings.Load().URL != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, rpc.OperationTimeout)
+	defer cancel()
+	current, err := s.config.Cluster.ReadMap(ctx, mapsync.Linearizable)
+	if err != nil {
+		return err
+	}
+	settings, err := ReadSettings(current.Records)
+	if err == nil && settings.URL == "" {
+		return rpc.Refusef("tiering is off; first run sensorlog tiering set")
+	}
+	return err
 }
 
 // advanceOrders replaces orders with those that follow from the reports of their round, and reports whether the run is done.

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
@@ -42,6 +43,7 @@ type Settings struct {
 type Cluster interface {
 	Map() *clustermap.Map
 	Subscribe(observe func(*clustermap.Map))
+	ReadMap(ctx context.Context, level mapsync.ReadLevel) (*clustermap.Map, error)
 	ChangeRecord(ctx context.Context, subject, key string, change func(previous string) (string, error)) error
 }
 
