@@ -99,6 +99,32 @@ func TestLaterSelectorLowersOnlyTheFloorOfIntactSeries(t *testing.T) {
 	}
 }
 
+func TestExaminationDoesNotCountAsADeletionOfRefusedRows(t *testing.T) {
+	for _, rollupsFloor := range []int64{math.MinInt64, 2 * segment.Day} {
+		f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
+		f.applyCommand(encodeNamedRows(row.BatchHeader{}, 20*segment.Day, "t0"))
+		f.applyCommand(EncodeRetention(10*segment.Day, rollupsFloor))
+		f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{`{turbine="t0"}`}}))
+		f.applyCommand(f.examineKeptSeries())
+		_, rows, err := row.ParseBatch(encodeNamedRows(row.BatchHeader{}, 5*segment.Day, "t0"))
+		requireNoError(t, err)
+		requireUnstoredRows := func(expected ...int) {
+			t.Helper()
+			for range 2 {
+				if actual, err := f.FindUnstoredRows(t.Context(), rows); err != nil || !slices.Equal(actual, expected) {
+					t.Fatalf("unstored rows = %v with error %v, expected %v", actual, err, expected)
+				}
+				f.compactFiles()
+			}
+		}
+		requireUnstoredRows(0)
+		deletion, err := EncodeDeletion([]string{`{turbine="t0"}`}, row.TimeRange{Min: 5 * segment.Day, Max: 6*segment.Day - 1})
+		requireNoError(t, err)
+		f.applyCommand(deletion)
+		requireUnstoredRows()
+	}
+}
+
 // The retry of a forgotten batch looks like an import of history, which a selector admits after a deletion.
 func TestLaterSelectorDoesNotRestoreExpiredBatchIDs(t *testing.T) {
 	for _, hasEarlierSelector := range []bool{false, true} {

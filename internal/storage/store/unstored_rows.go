@@ -40,7 +40,9 @@ func (s *Store) FindUnstoredRows(ctx context.Context, rows []byte) (ordinals []i
 	}
 	for keptIndex := range keptIndexes {
 		err := snapshot.VisitDeletions(keptIndex, math.MaxUint64, func(key []byte, name string, times row.TimeRange, _ bool) error {
-			if current := unstored[seriesName{string(key), name}]; current != nil && current.keptIndex == keptIndex {
+			// The tombstone of applyKeepExamination has such a range, and covers exactly the rows that were refused before it.
+			mayBeExamination := times.Min <= snapshot.floors.Rollups && times.Max < snapshot.floors.Readings
+			if current := unstored[seriesName{string(key), name}]; current != nil && current.keptIndex == keptIndex && !mayBeExamination {
 				maps.DeleteFunc(current.ordinalsByTimestamp, func(timestamp int64, _ []int) bool { return times.Contains(timestamp) })
 			}
 			return ctx.Err()
