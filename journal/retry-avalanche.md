@@ -118,3 +118,15 @@ A slot of the write window is provisional until its body has been read, and expi
 **96 nodes on three cores, from an empty cluster into 4.1 M/s,** acknowledged 2% before these changes and under 1% after them with 1,000 dashboards, and 22% without dashboards (one run each, the last with the smaller ballast).
 The nodes took 28 to 48 s to start. First touches were up to 27% of a core, the monitor threads 11 to 15%, and a call of the directory took half a second. That run needs a quiet machine before it says anything about dashboards.
 A third of it (32 nodes on two cores, 10,000 turbines and 330 dashboards) acknowledged 74 and 110% of the offered rate in seconds 21 to 40, against 1 and 86% side by side before these changes. In no run was the p99 normal after 40 s.
+
+## On a quiet machine
+
+The earlier misses were blamed in part on other work on the machine. That was wrong: 8e14b91b misses both cases with only the other case beside it, on other cores. One run each:
+
+| Case | Result | Limit |
+|---|---|---|
+| 9 nodes, 2.8 M/s with a burst | Goodput is 2.0 to 3.7 M/s by 5 s while the backlog is largest, and 5.1 M/s at its end. 25 to 34 s after the burst the p99 is 13 s; it is 57 ms a few seconds later | 500 ms |
+| 96 nodes on three cores, from empty into 4.1 M/s with 1,000 dashboards | 16% in seconds 21 to 40, rising to 30% in the last 5 s. 51 leader starts | 90% |
+
+So the first cluster recovers, which 0.5.0 never did, but its goodput under overload is about half of what it drains at afterwards. The cause was not measured again.
+A node with a tenth of its CPU, and one with a slow disk, pass even on a busy machine: the p99 exceeded 250 ms for 3 s and 2 s, and the worst acknowledgments were 0.9 and 0.7 s.
