@@ -142,7 +142,7 @@ func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.Shar
 		// A segment from a peer may reflect a deletion that the flush did not reach.
 		if flushed.Snapshot.DurableIndex() >= max(confirmed.Index, flushed.Snapshot.MinReadableIndex()) && flushed.Snapshot.FindDirectoryEpoch(0) == directoryEpoch {
 			return flushed.Snapshot, Shard{
-				Floors: flushed.Snapshot.Floors(), DirectoryEpoch: directoryEpoch, LacksRebuild: lacksRebuild, KeptShardEpoch: keptShardEpoch,
+				Floors: flushed.Snapshot.DurableFloors(), DirectoryEpoch: directoryEpoch, LacksRebuild: lacksRebuild, KeptShardEpoch: keptShardEpoch,
 				ShardCount: flushed.Snapshot.FindShardCount(),
 			}, nil
 		}

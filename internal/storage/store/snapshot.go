@@ -111,6 +111,11 @@ func (s *Snapshot) Floors() Floors { return s.floors }
 // LoggedFloors returns the floors of the applied entries. After a forced recovery they can be lower than Floors.
 func (s *Snapshot) LoggedFloors() Floors { return s.loggedFloors }
 
+// DurableFloors returns the floors of the state that the snapshot's segments hold. Floors can stem from a later entry.
+func (s *Snapshot) DurableFloors() Floors {
+	return Floors(s.state.Version.Floors.Raise(s.state.Version.PurgedFloors))
+}
+
 // DurableIndex returns the index through which the snapshot's segments cover the log.
 func (s *Snapshot) DurableIndex() topology.LogIndex { return s.state.Version.Durable.Index }
 
