@@ -125,6 +125,46 @@ func TestExaminationDoesNotCountAsADeletionOfRefusedRows(t *testing.T) {
 	}
 }
 
+// A deletion below the floor of its series has removed no reading, so it does not explain why a row is missing.
+func TestDeletionBelowASeriesFloorDoesNotConfirmRefusedRows(t *testing.T) {
+	for _, times := range []row.TimeRange{row.AllTime, {Min: 4 * segment.Day, Max: 10*segment.Day - 1}} {
+		f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
+		f.applyCommand(encodeNamedRows(row.BatchHeader{}, 4*segment.Day, "t0"))
+		f.applyCommand(encodeNamedRows(row.BatchHeader{}, 20*segment.Day, "t0"))
+		f.applyCommand(EncodeRetention(10*segment.Day, math.MinInt64))
+		selectors := []string{`{turbine="t0"}`, `{turbine=~"t.*"}`}
+		f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: selectors[:1]}))
+		f.applyCommand(f.examineKeptSeries())
+		command := encodeNamedRows(row.BatchHeader{}, 5*segment.Day, "t0")
+		_, rows, err := row.ParseBatch(command)
+		requireNoError(t, err)
+		if expired := f.FindExpiredRows(rows, math.MinInt64); len(expired) != 1 {
+			t.Fatalf("expired rows = %v, expected [0]", expired)
+		}
+		f.deleteSeries(t, selectors[0], times)
+		if times != row.AllTime { // The series remains, so only another examination lowers its floor.
+			f.applyCommand(EncodeKeep(keep.Declaration{Version: 2, Selectors: selectors}))
+			f.applyCommand(f.examineKeptSeries())
+		}
+		if expired := f.FindExpiredRows(rows, math.MinInt64); len(expired) != 0 {
+			t.Fatalf("after the deletion of %v, expired rows = %v, expected none", times, expired)
+		}
+		requireUnstoredRows := func(expected ...int) {
+			t.Helper()
+			for range 2 {
+				if actual, err := f.FindUnstoredRows(t.Context(), rows); err != nil || !slices.Equal(actual, expected) {
+					t.Errorf("after the deletion of %v, unstored rows = %v with error %v, expected %v", times, actual, err, expected)
+				}
+				f.compactFiles()
+			}
+		}
+		requireUnstoredRows(0)
+		f.applyCommand(command)
+		f.deleteSeries(t, selectors[0], times)
+		requireUnstoredRows()
+	}
+}
+
 // The retry of a forgotten batch looks like an import of history, which a selector admits after a deletion.
 func TestLaterSelectorDoesNotRestoreExpiredBatchIDs(t *testing.T) {
 	for _, hasEarlierSelector := range []bool{false, true} {

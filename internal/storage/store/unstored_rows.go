@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 )
 
@@ -39,10 +40,12 @@ func (s *Store) FindUnstoredRows(ctx context.Context, rows []byte) (ordinals []i
 		}
 	}
 	for keptIndex := range keptIndexes {
-		err := snapshot.VisitDeletions(keptIndex, math.MaxUint64, func(key []byte, name string, times row.TimeRange, _ bool) error {
+		err := snapshot.visitDeletedSeries(keptIndex, math.MaxUint64, func(logIndex topology.LogIndex, deleted keep.Series, times row.TimeRange, _ bool) error {
 			// The tombstone of applyKeepExamination has such a range, and covers exactly the rows that were refused before it.
 			mayBeExamination := times.Min <= snapshot.floors.Rollups && times.Max < snapshot.floors.Readings
-			if current := unstored[seriesName{string(key), name}]; current != nil && current.keptIndex == keptIndex && !mayBeExamination {
+			if current := unstored[seriesName{string(deleted.SourceKey), deleted.FieldName}]; current != nil && current.keptIndex == keptIndex && !mayBeExamination {
+				// Below the floor that the series had then, a row was refused, and the deletion may be what has made it writable.
+				times = segment.Intersect(times, segment.From(snapshot.keep.FindStartAt(logIndex, deleted)))
 				maps.DeleteFunc(current.ordinalsByTimestamp, func(timestamp int64, _ []int) bool { return times.Contains(timestamp) })
 			}
 			return ctx.Err()
