@@ -63,7 +63,22 @@ Four other reports were taken for errors of the model, which was relaxed:
 - A shard logs the selectors before the floors, so a read can see one without the other.
 - While a change of retention is in progress, a subscriber's copy can still hold an expired value: an overwritten one, or one whose selector is being removed. That was two reports.
 - A backup that spanned four changes of retention matched no state after its restore. A restore gives every shard the backup's newest settings, without the changes in between.
-  That explanation comes from the code; the case was not reduced or repeated.
+  The review below reduces that case.
+
+## The review of the restore and of the last two fixes
+
+Another model read that code, and tested it in process. In 1,000 random histories, one store received four changes of retention and another only the last, as a restored shard does.
+The second never lacked a reading of the first, and the daily counts and sums were equal. In 818 it had more readings, which the skipped changes would have expired. The histories had no deletions or tiering.
+
+| Finding | Cause | Result |
+|---|---|---|
+| **A restore expired kept readings,** if `retention set` ran during the flush of the last copied shards | The manifest had the floors of the applied entries, and the selectors came from the segments | Fixed: both come from the segments. `TestRetentionChangeDuringTheFlushExpiresNoKeptReading` |
+| **A retry got 204 for lines that were never stored,** after the deletion that the manual advises before an import | Any deletion since the selector counted, even below the floor that the series had then | Fixed: it counts only from that floor on. `TestDeletionBelowASeriesFloorDoesNotConfirmRefusedRows` |
+| A refused line still gets 204 if its time becomes writable, and a deletion then covers it before the retry | No record tells it from a line that was stored and deleted | Documented |
+| From the code: a node whose map predates format 6 refuses kept lines with 400 | `ConfirmWriteFloor` reads the settings only from that format on | Open. The node must miss both the new format and the first selector |
+
+The second parse gave the same answers and readings as a single one in 4,000 random requests of line protocol and remote write, and with a batch ID the same commands.
+No slot or memory stayed held after 1,600 concurrent line and binary requests, and the race detector reported nothing.
 
 ## Not covered
 
