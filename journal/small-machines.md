@@ -102,7 +102,7 @@ Failed writes are still held until their timeout: a quick refusal would only bri
 
 ## 48 machines, and a regression at the start
 
-de7e26d and 0.3.0 alternately, three runs each. docs/scale.md has the figures. No panel was refused, against 1.4 to 2.9%, and a CPU second carried 0.64 to 0.67 million readings, against 0.55 to 0.59.
+de7e26d and 0.3.0 alternately, three runs each. The last section has the figures. No panel was refused, against 1.4 to 2.9%, and a CPU second carried 0.64 to 0.67 million readings, against 0.55 to 0.59.
 
 But the first seconds had become slower, which the runs on 18 machines had hidden in their warm-up. The slowest write of each run, in seconds:
 
@@ -116,8 +116,50 @@ But the first seconds had become slower, which the runs on 18 machines had hidde
 
 The prefetch makes each relay encode every route for each of its nodes while the series are being created, and a relay also leads shards. The delay removes part of the regression. Its three runs had no 503, where two of the three before had some.
 In the third, one generator also had a p99 of 743 ms after the warm-up, for an unknown reason. The rest is probably that 0.3.0 refused 1,700 to 1,900 requests in those seconds and de7e26d 110 to 260; that was not tested.
-The six runs in docs/scale.md are the three of de7e26d and these three.
+The six runs in the last section are the three of de7e26d and these three.
 
 On 12 machines, a build with the final query trickle acknowledged 4.1 M/s once, and de7e26d 2.6 and 4.1 M/s on other machines. So the collapse is less likely, and not gone.
 
 936 processes on the 54 machines formed in 39 to 46 s, and those of 0.3.0 in 45 to 53 s, once each.
+
+## The figures published with 0.5.0
+
+They are from builds between 0.3.0 and 0.5.0, with plain dashboard clients and no burst. A range spans the runs and the generators.
+
+### Ingest with dashboards
+
+| Machines | M readings/s | Write p50 | Write p99 | Turbine panel p99 | Farm panel p99 | Panels failed | Server cores |
+|---|---|---|---|---|---|---|---|
+| 48, six runs | 4.0 | 12 to 32 ms | 56 to 743 ms | 50 to 813 ms | 161 to 3,625 ms | None | 6.0 to 6.3 |
+| The same machines, 0.3.0, three runs | 3.9 to 4.0 | 15 to 35 ms | 118 to 341 ms | 178 to 2,521 ms | 811 to 3,293 ms | 1.4 to 2.9% | 6.8 to 7.1 |
+| 360, 0.3.0 | 10.1 | 11 to 16 ms | 38 to 138 ms | 133 to 169 ms | 242 to 540 ms | | 16.6 |
+| 360, 0.3.0, warm, 18 killed | 10.1 | 11 to 13 ms | 41 to 109 ms | 41 to 154 ms | 144 to 378 ms | | 14.5 |
+| 984, 0.3.0, warm, 49 killed | 40.0 | 11 to 22 ms | 58 to 127 ms | 250 to 484 ms | 511 to 903 ms | | 43 |
+
+The median generator of the six runs has a p99 of about 140 ms for writes, 105 ms for turbine panels and 810 ms for farm panels.
+The largest farms set these tails. Their batches of 2 to 4 MB take 40 to 190 ms to upload, and their panels are over 10 MB of JSON. A client that accepts [gzip](../docs/queries.md#compression), or asks for the [compact format](../docs/queries.md#the-compact-format), gets a tenth of those bytes.
+
+The killed servers are all in one zone, so at most one per shard. On 984 machines the data check covers nine of ten generators. The three runs of 0.3.0 on 48 machines have none.
+
+### Peak ingest
+
+Closed loop with 8 batches in flight per machine, without dashboards or a data check. Linear is the median on 3 machines, times the machine count over 3.
+
+| Machines | M readings/s | Of linear | p99 (ms) |
+|---|---|---|---|
+| 3, three clusters | 2.5, 3.0, 3.2 | 100% | 145 to 237 |
+| 12 | 8.0 | 67% | 606 to 660 |
+| 48, three runs | 28.9, 29.3, 29.8 | 60 to 62% | 196 to 388 |
+
+A gateway stays with one node, so the busiest of 48 machines receives 2.3 to 2.6 times the mean. It is full while the mean is two thirds busy.
+
+### Larger failures
+
+48 machines at 4 M/s with dashboards, one run each.
+
+| Fault | Effect |
+|---|---|
+| A zone is cut off for 17 s | No 503 for a write and no failed batch. Batches sent into the zone wait for the client's 5 s timeout, and the slowest took 7.8 s. The write p99 is back to normal after 11 s. 2% of the panels fail. Those sent into the zone hold their dashboards, so the panels' p99 is 18 to 29 s |
+| Two servers of one set are killed, so 8 of 120 shards have no majority | 89% of the batches, 88% of the turbine panels and 80% of the farm panels succeed. For the first 6 s a panel of those shards waits; later ones get 503 at once. The median turbine panel takes 10 to 19 ms |
+
+A fleet-wide query fails while any shard has no majority.

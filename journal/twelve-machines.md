@@ -10,7 +10,7 @@ Do 12 one-core machines, from an empty cluster, carry 4 M readings/s of `fleet` 
 ## Result
 
 **No, so 48 machines were not run.** The collapse of [small-machines.md](small-machines.md) did not occur: in nine runs of 56c4e0fb no write got 503, no batch failed, and all 27 data checks passed. One attempt timed out, in run 5.
-docs/scale.md has the method. All runs used the same 15 machines, in this order, each from empty data directories. Slashes separate the generators. Steal time is the highest mean of one machine over seconds 15 to 30, 30 to 40 or 40 to 65.
+docs/scale.md has the method; here each of three generators had `--dashboards 334 --rate 4.1e6 --burst-rate 10e6 --burst-period 40s --burst-length 10s --warm-up 15s --duration 50s --retry-timeout 30s`. All runs used the same 15 machines, in this order, each from empty data directories. Slashes separate the generators. Steal time is the highest mean of one machine over seconds 15 to 30, 30 to 40 or 40 to 65.
 
 | Run | Dashboards | Write p99, ms | Panels served | Refused before; in; after the burst | Steal time of a server; a generator | Leaderships started beyond the first 121 |
 |---|---|---|---|---|---|---|
