@@ -20,6 +20,8 @@ import (
 const (
 	objectReadBytesMetric = `sensorlog_object_store_bytes_total{operation="read"`
 	objectReadsMetric     = `sensorlog_object_store_operations_total{operation="read"`
+	// objectChunkBytes is the least that a node fetches to read a block of an object.
+	objectChunkBytes = 32 << 10
 )
 
 var everyObjectFault = harness.ObjectFaults{Throttling: 0.05, Failure: 0.05, Truncation: 0.1, Stall: 0.01}
@@ -32,14 +34,17 @@ func requireReadingCount(t *testing.T, cluster *harness.Cluster, node *harness.N
 	}
 }
 
-// requireNoObjectRead requires that action succeeds, and that the node reads no object meanwhile.
-func requireNoObjectRead(t *testing.T, node *harness.Node, description string, action func()) {
-	t.Helper()
-	before := node.ReadMetric(objectReadsMetric)
-	action()
-	if count := node.ReadMetric(objectReadsMetric) - before; count > 0 {
-		t.Errorf("%s made %v reads of objects for %s, expected none", node.Name, count, description)
-	}
+// requireNoObjectRead requires that action succeeds without a read of an object. The store must have stalled since the node's start.
+// Nothing is then cached, so a read by action would recur in each repetition, unlike those of a leader's scrub and collection.
+func requireNoObjectRead(cluster *harness.Cluster, node *harness.Node, description string, action func()) {
+	cluster.WaitUntil(node.Name+" reads no object for "+description, func() error {
+		before := node.ReadMetric(objectReadsMetric)
+		action()
+		if count := node.ReadMetric(objectReadsMetric) - before; count > 0 {
+			return fmt.Errorf("it made %v reads", count)
+		}
+		return nil
+	})
 }
 
 func waitForOutput(cluster *harness.Cluster, node *harness.Node, expected string, arguments ...string) {
@@ -94,16 +99,19 @@ func TestTieringToBucket(t *testing.T) {
 	other.WipeDisk()
 	restartAndCatchUpBySegments(t, cluster, other)
 	cluster.WaitUntil(other.Name+" has the rollups of every shard with stubs", func() error {
-		paths, _ := filepath.Glob(filepath.Join(other.DataDirectory, "*", "shards", "*", "ROLLUPS"))
-		expected, _ := filepath.Glob(filepath.Join(node.DataDirectory, "*", "shards", "*", "*.rollup"))
-		actual, _ := filepath.Glob(filepath.Join(other.DataDirectory, "*", "shards", "*", "*.rollup"))
-		if len(paths) == 0 || len(actual) < len(expected) {
-			return fmt.Errorf("it has %d rollup files, expected %d", len(actual), len(expected))
+		// The number of files depends on the peer that supplies them.
+		for shard := range shardCount {
+			directory := filepath.Join(other.DataDirectory, "replicas", "shards", fmt.Sprintf("%d-0", shard))
+			manifests, _ := filepath.Glob(filepath.Join(directory, "ROLLUPS"))
+			if files, _ := filepath.Glob(filepath.Join(directory, "*.rollup")); len(manifests) == 0 || len(files) == 0 {
+				return fmt.Errorf("shard %d has %d rollup manifests and %d rollup files", shard, len(manifests), len(files))
+			}
 		}
 		return nil
 	})
-	if readBytes := other.ReadMetric(objectReadBytesMetric); readBytes > 0 {
-		t.Errorf("%s has read %v bytes of objects, expected none", other.Name, readBytes)
+	// A leader also reads the footers of objects, the cluster's marker and the published lists, about 2 kB per shard.
+	if readBytes := other.ReadMetric(objectReadBytesMetric); readBytes >= objectChunkBytes {
+		t.Errorf("%s has read %v bytes of objects, expected less than one chunk of readings", other.Name, readBytes)
 	}
 
 	t.Log("while the store stalls, only what needs a remote byte fails")
@@ -113,7 +121,7 @@ func TestTieringToBucket(t *testing.T) {
 	cluster.WaitUntilReady()
 	for _, reader := range cluster.Nodes {
 		requireReadingCount(t, cluster, reader, "absent", 0) // It waits until the node answers.
-		requireNoObjectRead(t, reader, "daily aggregates and latest readings", func() {
+		requireNoObjectRead(cluster, reader, "daily aggregates and latest readings", func() {
 			if count := countAggregated(t, reader, "power"); count != dayCount*dayReadings {
 				t.Errorf("%s counts %d readings, expected %d", reader.Name, count, dayCount*dayReadings)
 			}
