@@ -82,3 +82,18 @@ The fleet's pause got its cores before `go test` had linked the tests, and the l
 ## On a quiet machine
 
 With 6 cores the race tests were the longest job, at 918 s of a run of 1,060 s beside other work. With 8 cores and recorded costs, a run on a quiet machine took about 625 s, with a warm build cache and 2% of steal time.
+
+## Intermittent failures before 0.6.0
+
+A run failed in a step whose output was too far from the end of the log to be kept, so `.ci/run` now repeats the end of each failed step.
+Whole runs find about one such failure in 20 minutes. Many copies of one test at once, on shared cores, found the others within minutes, because most cluster tests wait.
+
+| Failure | Rate | Cause | Fix |
+|---|---|---|---|
+| A golden directory's first request got 503 after `/ready` had answered 200. Probably that lost failure | 1 of 19 runs with the race detector | Product: the node was ready before its routes were active | `/ready` is one of those routes |
+| `tiering run` said that tiering is off | Once | Product: it read the cached map of another node than `tiering set` | It refuses only after a linearizable read |
+| Retention freed nothing on a full disk | 5 of 8 with a slower poll of the free space | Product: final rollups needed a margin that batches may use up | They need none |
+| A temporary directory was not empty at its removal | Once | Harness: nodes still wrote objects to it | Nodes end first |
+| `TestTieringToBucket` counted reads of objects | 3 of 30; none of 64 after | Test: it expected one peer's number of rollup files, and no scrub or collection by a leader | It waits for each shard's rollups, allows less than one chunk, and repeats queries that nothing can cache |
+
+A model that reviewed the last change found that a read refused by the node's own circuit breaker could escape. The test now counts those too. A download of less than 32 KiB can still pass.

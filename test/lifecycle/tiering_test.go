@@ -20,7 +20,9 @@ import (
 const (
 	objectReadBytesMetric = `sensorlog_object_store_bytes_total{operation="read"`
 	objectReadsMetric     = `sensorlog_object_store_operations_total{operation="read"`
-	// objectChunkBytes is the least that a node fetches to read a block of an object.
+	// objectReadFailuresMetric includes the reads that a node refuses by itself while the store is down.
+	objectReadFailuresMetric = `sensorlog_object_store_failures_total{operation="read"`
+	// objectChunkBytes is the unit in which nodes fetch objects. Each shard's readings fill several chunks.
 	objectChunkBytes = 32 << 10
 )
 
@@ -37,10 +39,11 @@ func requireReadingCount(t *testing.T, cluster *harness.Cluster, node *harness.N
 // requireNoObjectRead requires that action succeeds without a read of an object. The store must have stalled since the node's start.
 // Nothing is then cached, so a read by action would recur in each repetition, unlike those of a leader's scrub and collection.
 func requireNoObjectRead(cluster *harness.Cluster, node *harness.Node, description string, action func()) {
+	countReads := func() float64 { return node.ReadMetric(objectReadsMetric) + node.ReadMetric(objectReadFailuresMetric) }
 	cluster.WaitUntil(node.Name+" reads no object for "+description, func() error {
-		before := node.ReadMetric(objectReadsMetric)
+		before := countReads()
 		action()
-		if count := node.ReadMetric(objectReadsMetric) - before; count > 0 {
+		if count := countReads() - before; count > 0 {
 			return fmt.Errorf("it made %v reads", count)
 		}
 		return nil
