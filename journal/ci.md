@@ -97,3 +97,6 @@ Whole runs find about one such failure in 20 minutes. Many copies of one test at
 | `TestTieringToBucket` counted reads of objects | 3 of 30; none of 64 after | Test: it expected one peer's number of rollup files, and no scrub or collection by a leader | It waits for each shard's rollups, allows less than one chunk, and repeats queries that nothing can cache |
 
 A model that reviewed the last change found that a read refused by the node's own circuit breaker could escape. The test now counts those too. A download of less than 32 KiB can still pass.
+
+After these fixes, 5,668 runs of the cluster tests that take under 250 CPU seconds had two failures. Both were a SIGHUP to a paused node, at the moment when the shell that had started the runs exited.
+A whole run then passed in 934 s with 6% steal time, which misses 15 minutes by 34 s. `costs.txt` was not refreshed, since that would take cores from the newer tests.
