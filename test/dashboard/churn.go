@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,8 @@ type churningFarm struct {
 type sentBatch struct {
 	request apiclient.WriteRequest
 	floor   int64
+	// isKept means that the selector preceded the batch. The retry of an earlier one may get 400 below the floor, for lines that were deleted before the selector.
+	isKept bool
 }
 
 func (w *Workload) startChurn(ctx context.Context) {
@@ -110,7 +113,16 @@ func (w *Workload) raiseFloor(ctx context.Context, baseURL string, farms []*chur
 	}
 	// The extra hour keeps midnight from raising the floor further.
 	period := fmt.Sprintf("%dd", (getCurrentTime()+hour-floor)/day)
-	return w.client.PostForm(baseURL+"/api/v1/retention", url.Values{"readings": {period}, "keep": {keptSelector}, "confirm": {"true"}})
+	parameters := url.Values{"readings": {period}, "keep": {keptSelector}, "confirm": {"true"}}
+	result := w.client.PostForm(baseURL+"/api/v1/retention", parameters)
+	// The fault schedule also sets the retention, and the later of two concurrent changes is refused.
+	if result.Status == http.StatusConflict && strings.Contains(result.Message, "another request has changed the retention settings") {
+		result = w.client.PostForm(baseURL+"/api/v1/retention", parameters)
+	}
+	if result.Status == http.StatusOK {
+		w.hasKeptSelector.Store(true)
+	}
+	return result
 }
 
 func (f *churningFarm) changeData(ctx context.Context) error {
@@ -167,17 +179,18 @@ func (f *churningFarm) writeRuns(ctx context.Context, turbines ...*turbine) erro
 	for _, t := range turbines {
 		rows = append(rows, f.buildRun(t)...)
 	}
+	isKept := f.isKept && f.hasKeptSelector.Load()
 	err := f.sendRows(ctx, rows)
 	lines, usesLines := f.sender.(*lineSender)
 	if usesLines {
-		f.retryable = append(f.retryable, sentBatch{lines.lastRequest, f.observedFloor.Load()})
+		f.retryable = append(f.retryable, sentBatch{lines.lastRequest, f.observedFloor.Load(), isKept})
 	}
 	return err
 }
 
 // repeatEarlierBatch must change nothing, also after a correction or a deletion.
 func (f *churningFarm) repeatEarlierBatch(ctx context.Context) error {
-	f.retryable = slices.DeleteFunc(f.retryable, func(batch sentBatch) bool { return !f.isKept && batch.floor < f.observedFloor.Load() })
+	f.retryable = slices.DeleteFunc(f.retryable, func(batch sentBatch) bool { return !batch.isKept && batch.floor < f.observedFloor.Load() })
 	if len(f.retryable) == 0 {
 		return nil
 	}
