@@ -101,6 +101,6 @@ A model that reviewed the last change found that a read refused by the node's ow
 After these fixes, 5,668 runs of the cluster tests that take under 250 CPU seconds had two failures. Both were a SIGHUP to a paused node, at the moment when the shell that had started the runs exited.
 A whole run then passed in 934 s with 6% steal time, which misses 15 minutes by 34 s. `costs.txt` was not refreshed, since that would take cores from the newer tests.
 
-The next whole run failed in seed 4 of the churn variant, on two answers that the manual allows. The workload's first change of the retention met one of the fault schedule, and got 409; it is now sent once more.
+The next whole run failed in seed 4 of the churn variant, on two answers that are intended. The workload's first change of the retention met one of the fault schedule, and got 409; it is now repeated, and the manual states that answer.
 The selector thus came 10 s late, and the retry of a kept batch got 400, as [it may](../docs/reference/retention.md#kept-series) for lines that were deleted before the selector. That cause was inferred from the logs, not reduced.
-The workload now retries a batch below the floor only if the selector preceded it.
+The workload no longer retries a batch below the floor if one of its turbines had a deletion between it and the selector. A first form dropped all batches from before the selector, which a reviewing model found less strict than needed.

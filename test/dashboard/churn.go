@@ -41,9 +41,10 @@ type churningFarm struct {
 }
 
 type sentBatch struct {
-	request apiclient.WriteRequest
-	floor   int64
-	// isKept means that the selector preceded the batch. The retry of an earlier one may get 400 below the floor, for lines that were deleted before the selector.
+	request  apiclient.WriteRequest
+	floor    int64
+	turbines []*turbine
+	// isKept means that a retry must succeed below the floor too. It may get 400 for lines that were deleted before the selector was set.
 	isKept bool
 }
 
@@ -116,7 +117,7 @@ func (w *Workload) raiseFloor(ctx context.Context, baseURL string, farms []*chur
 	parameters := url.Values{"readings": {period}, "keep": {keptSelector}, "confirm": {"true"}}
 	result := w.client.PostForm(baseURL+"/api/v1/retention", parameters)
 	// The fault schedule also sets the retention, and the later of two concurrent changes is refused.
-	if result.Status == http.StatusConflict && strings.Contains(result.Message, "another request has changed the retention settings") {
+	for retry := 0; retry < 3 && result.Status == http.StatusConflict && strings.Contains(result.Message, "another request has changed the retention settings"); retry++ {
 		result = w.client.PostForm(baseURL+"/api/v1/retention", parameters)
 	}
 	if result.Status == http.StatusOK {
@@ -137,7 +138,13 @@ func (f *churningFarm) changeData(ctx context.Context) error {
 	t := drawRecentTurbine(f.random, f.turbines[:f.activeCount])
 	fields := pickRandom(f.random, allFields, allFields, []int{f.random.IntN(3)})
 	_, usesLines := f.sender.(*lineSender)
-	switch choice := f.random.IntN(100); {
+	choice := f.random.IntN(100)
+	if isDeletion := choice < 24; isDeletion && !f.hasKeptSelector.Load() {
+		for index, batch := range f.retryable {
+			f.retryable[index].isKept = batch.isKept && !slices.Contains(batch.turbines, t)
+		}
+	}
+	switch {
 	case choice < 12:
 		return f.deleteReadings(ctx, t, fields, f.drawDeletedRange())
 	case choice < 18:
@@ -179,11 +186,10 @@ func (f *churningFarm) writeRuns(ctx context.Context, turbines ...*turbine) erro
 	for _, t := range turbines {
 		rows = append(rows, f.buildRun(t)...)
 	}
-	isKept := f.isKept && f.hasKeptSelector.Load()
 	err := f.sendRows(ctx, rows)
 	lines, usesLines := f.sender.(*lineSender)
 	if usesLines {
-		f.retryable = append(f.retryable, sentBatch{lines.lastRequest, f.observedFloor.Load(), isKept})
+		f.retryable = append(f.retryable, sentBatch{lines.lastRequest, f.observedFloor.Load(), turbines, f.isKept})
 	}
 	return err
 }
