@@ -10,10 +10,11 @@ type FormatVersion uint8
 const (
 	Format5 FormatVersion = 5
 	Format6 FormatVersion = 6
+	Format7 FormatVersion = 7
 	// MinimumFormat is the least version that this program writes, and that a peer must support.
 	MinimumFormat = Format5
 	// NewestFormat is the greatest version that this program supports.
-	NewestFormat = Format6
+	NewestFormat = Format7
 )
 
 // ClusterFormat is one node's copy of the cluster's format version, which only increases. It is safe for
