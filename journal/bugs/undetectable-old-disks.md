@@ -36,7 +36,7 @@ So B still missed the evidence if A reported before C did, and then stayed silen
 **A vote's lineage** was at first not stored, and the voter's present record stood in. If C's only evidence was its vote, and A had polled C but died before it reported to B again, B missed it.
 Two attributes of the hard state now hold the vote's term and lineage, about 20 bytes (`TestLateEvidenceProvesTheLossOfASilentReplica`). The term is there because 0.5.0 keeps unknown attributes across later votes.
 
-**What remains.** B misses the evidence if two fingerprints collide, once in 255. Sending the whole lineage would change the report's format, and the neighboring history, in which C never voted, stays undetectable.
+**What remains.** Before format 7, B misses the evidence if two [fingerprints collide](vouch-reports-good-disks-as-old.md). The neighboring history, in which C never voted, stays undetectable.
 Awaiting A's next report in that case is the regression above. 
 **A learner beside an even number of voters** at first awaited all of them, because it and half of the voters are a majority. That was too cautious. Only a log that promotes the learner counts its vote.
 The present leader's log does not, and a later leader's promotion follows the reports, so such a log lacks the present leader's commit. It needs a voter that has that commit, whatever the learner votes

@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -133,11 +134,16 @@ func (s Status) FindProblems() []Problem {
 	problems.addBlockingDisks(s)
 	problems.addControllerFailure(s)
 	problems.addWaitingRecoveries(s)
-	zones := map[string]string{}
+	zones, hosts := map[string]string{}, map[string]string{}
 	for _, node := range s.Nodes {
-		zones[node.Name] = node.Zone
+		zones[node.Name], hosts[node.Name] = node.Zone, node.Host
 	}
 	hasSeveralZones := slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Zone != s.Nodes[0].Zone })
+	// No other machine can join a cluster on loopback addresses, such as that of `sensorlog dev`.
+	isLocalCluster := !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool {
+		address, _ := netip.ParseAddrPort(node.PeerAddress) // A host name gives the zero value.
+		return node.Host != s.Nodes[0].Host || !address.Addr().IsLoopback()
+	})
 	for _, shard := range s.ListGroups() {
 		if s.isPending(shard) {
 			problems.add(observation.SeverityWarning, "Added shards that are not in use yet", clustermap.FormatShard(shard.ID),
@@ -147,7 +153,10 @@ func (s Status) FindProblems() []Problem {
 		}
 		problems.addShardProblems(shard, s.Nodes)
 		if hasSeveralZones {
-			problems.addSharedZone(shard, zones)
+			problems.addSharedDomain(shard, "zone", zones)
+		}
+		if !isLocalCluster {
+			problems.addSharedDomain(shard, "host", hosts)
 		}
 	}
 	problems.addSeriesLimit(s.Shards)
@@ -286,18 +295,18 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus)
 	}
 }
 
-// addSharedZone reports a zone whose failure would take the majority of a shard at rest.
-func (list *problemList) addSharedZone(shard ShardStatus, zones map[string]string) {
+// addSharedDomain reports a zone or host whose failure would take the majority of a shard at rest. domains maps node names to those of kind.
+func (list *problemList) addSharedDomain(shard ShardStatus, kind string, domains map[string]string) {
 	if shard.MovingFrom != "" || shard.MovingTo != "" {
 		return
 	}
 	replicaCounts := map[string]int{}
 	for _, replica := range shard.Replicas {
-		zone := zones[replica.Node]
-		replicaCounts[zone]++
-		if replicaCounts[zone] > max(1, len(shard.Replicas)/2) {
-			list.add(observation.SeverityNotice, fmt.Sprintf("Shards whose majority shares zone %q", zone), clustermap.FormatShard(shard.ID),
-				"They stop if that zone fails. Add nodes with free disk space until there are three zones; replicas then move automatically.")
+		domain := domains[replica.Node]
+		replicaCounts[domain]++
+		if replicaCounts[domain] > max(1, len(shard.Replicas)/2) {
+			list.add(observation.SeverityNotice, fmt.Sprintf("Shards whose majority shares %s %q", kind, domain), clustermap.FormatShard(shard.ID),
+				fmt.Sprintf("They stop if that %[1]s fails. Add nodes with free disk space until there are three %[1]ss; replicas then move automatically.", kind))
 		}
 	}
 }

@@ -40,3 +40,22 @@ func TestLearnerDoesNotCountAsTheThirdReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestMajorityOnOneHostGetsANotice(t *testing.T) {
+	for hosts, expected := range map[[3]string]bool{{"a", "b", "c"}: false, {"a", "b", "b"}: true, {"b", "b", "b"}: true} {
+		shard := ShardStatus{Leader: "n1"}
+		var status Status
+		for index, name := range []string{"n1", "n2", "n3"} {
+			status.Nodes = append(status.Nodes, NodeStatus{Name: name, Host: hosts[index], Zone: name, IsReachable: true})
+			shard.Replicas = append(shard.Replicas, ReplicaStatus{Node: name, State: ReplicaFollower})
+		}
+		status.Shards, status.Metadata = []ShardStatus{shard}, shard
+		problems := status.FindProblems()
+		actual := slices.ContainsFunc(problems, func(problem Problem) bool {
+			return problem.Severity == observation.SeverityNotice && strings.Contains(problem.Condition, `shares host "b"`)
+		})
+		if actual != expected {
+			t.Errorf("on the hosts %v the problems are %+v, expected a notice: %t", hosts, problems, expected)
+		}
+	}
+}

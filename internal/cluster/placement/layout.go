@@ -14,7 +14,7 @@ const (
 	// The metadata group has largeMetadataGroupSize voters from largeClusterSize active nodes up.
 	largeMetadataGroupSize = 5
 	largeClusterSize       = 10
-	// hostConflict is the cost of two replicas on one host, where two in one zone cost 1.
+	// hostConflict is the cost of two replicas on one host, where two in one zone cost 1. A host can have nodes of several zones.
 	hostConflict = 8
 )
 
@@ -38,7 +38,7 @@ func newLayout(nodes []clustermap.Node) *layout {
 	}
 	for index := range nodes {
 		node := &nodes[index]
-		load := &nodeLoad{Node: node, coreCount: 1, zoneIndex: intern(node.Zone), hostIndex: intern(node.Zone + "\x00" + node.Host)}
+		load := &nodeLoad{Node: node, coreCount: 1, zoneIndex: intern("zone " + node.Zone), hostIndex: intern("host " + node.Host)}
 		l.nodes = append(l.nodes, load)
 		l.nodesByID[node.ID] = load
 		if node.State == clustermap.NodeActive {
@@ -73,7 +73,8 @@ func countConflicts(node *nodeLoad, others []*nodeLoad) int {
 	for _, other := range others {
 		if other.hostIndex == node.hostIndex {
 			conflicts += hostConflict
-		} else if other.zoneIndex == node.zoneIndex {
+		}
+		if other.zoneIndex == node.zoneIndex {
 			conflicts++
 		}
 	}

@@ -1,11 +1,13 @@
 package placement_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/placement"
 	"github.com/juniper-grid/sensorlog/internal/cluster/placement/placementtest"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
@@ -78,4 +80,34 @@ func requireEven(model *placementtest.Model, t *testing.T, nodes []topology.Node
 	if replicaSpread, leaderSpread := measureSpread(model.ClusterMap, nodes); replicaSpread > 1 || leaderSpread > 2 {
 		t.Fatalf("replica counts differ by %d and leader counts by %d, expected at most 1 and 2", replicaSpread, leaderSpread)
 	}
+}
+
+// Each host has one node of each zone, as when zones name disks.
+func TestHostWithSeveralZonesIsOneFailureDomain(t *testing.T) {
+	buildMap := func(nameHost func(index int) string) *clustermap.Map {
+		var founders []clustermap.Node
+		for index := range 9 {
+			founders = append(founders, clustermap.Node{Name: fmt.Sprint("n", index+1), Zone: fmt.Sprint("zone", index%3), Host: nameHost(index)})
+		}
+		return placement.BuildFirstMap("test", founders, 12, "turbine")
+	}
+	nameHost := func(index int) string { return fmt.Sprint("host", index/3) }
+	requireSeparateDomains(t, buildMap(nameHost), 3)
+
+	// On a single host the zones still separate, which puts each shard on one of the three hosts that then replace it.
+	model := placementtest.NewModel(t, buildMap(func(int) string { return "host" }))
+	for _, group := range model.ClusterMap.Groups {
+		zones := map[string]bool{}
+		for _, id := range group.Replicas {
+			zones[model.ClusterMap.Node(id.Node()).Zone] = true
+		}
+		if len(zones) != 3 {
+			t.Fatalf("on a single host, shard %d is in the zones %v, expected 3", group.Shard, zones)
+		}
+	}
+	for index := range model.ClusterMap.Nodes {
+		model.ClusterMap.Nodes[index].Host = nameHost(index)
+	}
+	model.Converge()
+	requireSeparateDomains(t, model.ClusterMap, 3)
 }

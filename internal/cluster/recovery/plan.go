@@ -27,7 +27,7 @@ type ForcedRecovery struct {
 	LostNodes []string `json:"lost_nodes"`
 	// RebuiltNodes hold the other replicas, also former ones. They are deleted, and new ones are copied from Node.
 	RebuiltNodes []string `json:"rebuilt_nodes,omitempty"`
-	// DiscardedLastIndex is set if one of those has a newer log than Node, but is damaged or cannot write.
+	// DiscardedLastIndex is set if one of those has a newer log than Node, but is damaged, cannot write, or has left the metadata group.
 	DiscardedLastIndex topology.LogIndex `json:"discarded_last_index,omitempty"`
 	DiscardedNode      string            `json:"discarded_node,omitempty"`
 
@@ -136,19 +136,21 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 		if recovery.survivor != 0 {
 			recovery.Node = m.NodeName(recovery.survivor.Node())
 		}
-		recordDiscardedLog(observed, &recovery, kept, newest)
-		if isRolledBack || recovery.LastIndex == 0 || recovery.survivor == group.Move.Add {
-			preferFormerReplica(observed, &recovery, kept)
-		}
+		preferFormerReplica(observed, &recovery, kept)
+		var keptLogEnd consensus.Position
 		if survivor := observed.FindReplica(group.Shard, recovery.survivor); survivor != nil {
 			recovery.Term = survivor.Term
+			keptLogEnd = survivor.LogEnd()
+		}
+		if recovery.survivor != 0 {
+			recordDiscardedLog(observed, &recovery, keptLogEnd)
 		}
 		recoveries = append(recoveries, recovery)
 	}
 	return recoveries
 }
 
-// preferFormerReplica lets an orphan replace kept, which may be nil, if its log is newer than every member's, or as new and kept is damaged.
+// preferFormerReplica lets an orphan replace kept, which may be nil, if its log is newer, or as new and its rank is higher.
 // A voter with data is never replaced by an orphan of a lower rank.
 // The metadata group needs a member to run its controller, and continues from the cached maps anyway.
 func preferFormerReplica(observed *observation.Snapshot, recovery *ForcedRecovery, kept *observation.ReplicaReport) {
@@ -156,31 +158,22 @@ func preferFormerReplica(observed *observation.Snapshot, recovery *ForcedRecover
 	if group.Shard == topology.MetadataShard || recovery.survivor == 0 {
 		return
 	}
-	var candidates []*observation.ReplicaReport
+	var best *observation.ReplicaReport
 	if recovery.LastIndex > 0 && recovery.survivor != group.Move.Add {
-		candidates = append(candidates, kept) // The first candidate wins a tie.
+		best = kept
+	}
+	isBetter := func(report, other *observation.ReplicaReport) bool {
+		order := cmp.Compare(rankReplica(observed, report), rankReplica(observed, other))
+		return order > 0 || order == 0 && other.LogEnd().IsOlderThan(report.LogEnd())
 	}
 	for _, id := range observed.FindOrphans(group) {
 		report := observed.FindReplica(group.Shard, id)
-		isIntactCopy := recovery.IsDamaged && !report.Has(observation.Damaged) && report.LogEnd() == recovery.newestLogEnd
-		if report.LastIndex > 0 && (isIntactCopy || recovery.newestLogEnd.IsOlderThan(report.LogEnd())) {
-			candidates = append(candidates, report)
-		}
-	}
-	if len(candidates) == 0 || candidates[len(candidates)-1] == kept {
-		return
-	}
-	best, newest := candidates[0], candidates[0]
-	for _, report := range candidates {
-		if order := cmp.Compare(rankReplica(observed, report), rankReplica(observed, best)); order > 0 || order == 0 && best.LogEnd().IsOlderThan(report.LogEnd()) {
+		isCandidate := kept == nil || kept.LogEnd().IsOlderThan(report.LogEnd()) || kept.LogEnd() == report.LogEnd() && isBetter(report, kept)
+		if report.LastIndex > 0 && isCandidate && (best == nil || isBetter(report, best)) {
 			best = report
 		}
-		if newest.LogEnd().IsOlderThan(report.LogEnd()) {
-			newest = report
-		}
 	}
-	recordDiscardedLog(observed, recovery, best, newest)
-	if best == kept {
+	if best == nil || best == kept {
 		return
 	}
 	name := observed.Map.NodeName(best.ID.Node())
@@ -209,13 +202,15 @@ func rankReplica(observed *observation.Snapshot, report *observation.ReplicaRepo
 	return 2
 }
 
-// recordDiscardedLog makes recovery list the log of newest if that is newer than the log of kept, and otherwise none. Both may be nil.
-func recordDiscardedLog(observed *observation.Snapshot, recovery *ForcedRecovery, kept, newest *observation.ReplicaReport) {
-	recovery.DiscardedLastIndex = 0
-	recovery.DiscardedNode = ""
-	if kept != newest && kept.LogEnd().IsOlderThan(newest.LogEnd()) {
-		recovery.DiscardedLastIndex = newest.LastIndex
-		recovery.DiscardedNode = observed.Map.NodeName(newest.ID.Node())
+// recordDiscardedLog makes recovery list the newest log of all reported replicas, members or not, if that is newer than keptLogEnd.
+func recordDiscardedLog(observed *observation.Snapshot, recovery *ForcedRecovery, keptLogEnd consensus.Position) {
+	newestLogEnd := keptLogEnd
+	for _, report := range observed.Replicas[recovery.group.Shard] {
+		if newestLogEnd.IsOlderThan(report.LogEnd()) {
+			newestLogEnd = report.LogEnd()
+			recovery.DiscardedLastIndex = report.LastIndex
+			recovery.DiscardedNode = observed.Map.NodeName(report.ID.Node())
+		}
 	}
 }
 

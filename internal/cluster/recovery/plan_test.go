@@ -398,3 +398,39 @@ func TestAbandonedMoveAndOneLostDiskAreNoLostMajority(t *testing.T) {
 		}
 	}
 }
+
+// n1 is the only voter with data, n2 and n3 are emptied, and n4 has a former replica.
+func TestForcedRecoveryComparesEveryFormerReplica(t *testing.T) {
+	type report = observation.ReplicaReport
+	newReport := func(lastIndex topology.LogIndex, conditions observation.Conditions) report {
+		return report{LastIndex: lastIndex, LastTerm: 2, Conditions: observation.Recovering | observation.MajorityLost | conditions}
+	}
+	emptied := report{Conditions: observation.Recovering | observation.LostData}
+	for name, test := range map[string]struct {
+		replicas []report
+		shard    topology.ShardID
+		expected string
+	}{
+		"voter in catch-up": {[]report{newReport(3, observation.LostData), emptied, emptied, newReport(9, 0)}, 0, "keeps n4, discards [] through 0"},
+		"lagging voter":     {[]report{newReport(8, 0), emptied, emptied, newReport(9, 0)}, 0, "keeps n4, discards [] through 0"},
+		"equal voter":       {[]report{newReport(9, 0), emptied, emptied, newReport(9, 0)}, 0, "keeps n1, discards [] through 0"},
+		"newer voter":       {[]report{newReport(10, observation.LostData), emptied, emptied, newReport(9, 0)}, 0, "keeps n1, discards [] through 0"},
+		"damaged former":    {[]report{newReport(3, 0), emptied, emptied, newReport(9, observation.Damaged)}, 0, "keeps n1, discards [n4] through 9"},
+		"damaged newest":    {[]report{newReport(3, 0), newReport(12, observation.Damaged), emptied, newReport(9, 0)}, 0, "keeps n4, discards [n2] through 12"},
+		"metadata group":    {[]report{newReport(3, 0), emptied, emptied, newReport(9, 0)}, topology.MetadataShard, "keeps n1, discards [n4] through 9"},
+	} {
+		current := placementtest.NewMap(3, 1, 1, 1)
+		current.AddNode(clustermap.Node{Name: "n4"})
+		reports := map[topology.NodeID]*observation.NodeReport{}
+		for index, replica := range test.replicas {
+			replica.Shard, replica.ID = test.shard, topology.NewReplicaID(topology.NodeID(index+1), 0)
+			reports[replica.ID.Node()] = &observation.NodeReport{Replicas: []report{replica}}
+		}
+		result := buildRecoveryResult(observation.NewSnapshot(current, reports))
+		plan := result.Shards[slices.IndexFunc(result.Shards, func(r ForcedRecovery) bool { return r.group.Shard == test.shard })]
+		actual := fmt.Sprintf("keeps %s, discards [%s] through %d", plan.Node, plan.DiscardedNode, plan.DiscardedLastIndex)
+		if actual != test.expected || result.IsPlanOptional != (plan.DiscardedLastIndex == 0) {
+			t.Errorf("%s: the plan %s, and is optional: %t; expected that it %s", name, actual, result.IsPlanOptional, test.expected)
+		}
+	}
+}

@@ -54,7 +54,8 @@ func (s *server) handleReplica(ctx context.Context, request Request) (reply Repl
 	if group == nil {
 		return reply, rpc.Refusef("shard %d does not exist", shard)
 	}
-	if group.Version != request.GroupVersion {
+	// A vouch concerns the disk and no placement, and the moves that it lets resume change the version.
+	if group.Version != request.GroupVersion && request.Operation != Vouch {
 		return reply, fmt.Errorf("group has version %d, and the request %d", group.Version, request.GroupVersion)
 	}
 	if slices.Contains([]Operation{Create, Drop, ForceRecovery}, request.Operation) {
@@ -78,7 +79,9 @@ func (s *server) handleReplica(ctx context.Context, request Request) (reply Repl
 		if request.ProcessID != "" && request.ProcessID != s.local.ProcessID {
 			return reply, rpc.Refusef("%s", ReasonRestarted)
 		}
-		err = engine.Vouch(ctx, shard)
+		if err = engine.Vouch(ctx, shard); errors.Is(err, replica.ErrNoReplica) {
+			err = nil // A move has dropped the replica since the listing.
+		}
 	case Repair:
 		reply.IsVerifying, err = s.handleRepair(ctx, shard)
 	case Fence:

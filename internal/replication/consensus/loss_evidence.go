@@ -14,11 +14,17 @@ const (
 	reportProvesCommit uint64 = 1 << 32
 )
 
-// Two bytes of a report's flags hold the fingerprints of the lineages under which those voters did so.
+// evidenceKind indexes the lineages under which those voters did so.
+type evidenceKind int
+
 const (
-	termFingerprintShift   = 48
-	commitFingerprintShift = 56
+	termEvidence evidenceKind = iota
+	commitEvidence
+	evidenceKindCount
 )
+
+// fingerprintShift locates the byte of a report's flags that holds the fingerprint of that lineage.
+func (kind evidenceKind) fingerprintShift() int { return 48 + 8*int(kind) }
 
 // computeFingerprint reduces a lineage to a byte other than 0.
 func computeFingerprint(lineage uint64) uint8 { return uint8(lineage%255 + 1) }
@@ -31,43 +37,51 @@ type commitNotice struct {
 	lineage uint64
 }
 
-// describeEvidence returns the report flags that say what other voters have synced.
-func (r *Replica) describeEvidence() (flags uint64) {
+// describeEvidence returns the report flags that say what other voters have synced, and under which lineages.
+func (r *Replica) describeEvidence() (flags uint64, lineages [evidenceKindCount]uint64) {
+	addEvidence := func(kind evidenceKind, flag, lineage uint64) {
+		flags |= flag | uint64(computeFingerprint(lineage))<<kind.fingerprintShift()
+		if r.config.Format.Allows(topology.Format7) {
+			flags |= reportHasLineages
+			lineages[kind] = lineage
+		}
+	}
 	for index, id := range r.committedMembership().Voters {
 		if r.hard.Vote == id {
 			lineage := r.findPeerLineage(id) // For a vote that release 0.5.0 has stored.
 			if r.hard.Candidate.Term == r.hard.Term {
 				lineage = r.hard.Candidate.Lineage
 			}
-			flags |= reportProvesTerm<<index | uint64(computeFingerprint(lineage))<<termFingerprintShift
+			addEvidence(termEvidence, reportProvesTerm<<index, lineage)
 		}
 		if r.lastNotice.leader == id && r.lastNotice.index == r.commit {
-			flags |= reportProvesCommit<<index | uint64(computeFingerprint(r.lastNotice.lineage))<<commitFingerprintShift
+			addEvidence(commitEvidence, reportProvesCommit<<index, r.lastNotice.lineage)
 		}
 	}
-	return flags
+	return flags, lineages
 }
 
 // isProvenOld reports whether any report shows that the recovering replica in suspect had synced more than it has.
 func (r *Replica) isProvenOld(suspect report) bool {
 	return suspect.isRecovering && slices.ContainsFunc(r.recovery.reports, func(other report) bool {
 		index := slices.Index(other.committed.Voters, suspect.from)
-		return index >= 0 && (other.flags&(reportProvesTerm<<index) != 0 && suspect.term < other.term && r.isApplicable(other, termFingerprintShift, suspect) ||
-			other.flags&(reportProvesCommit<<index) != 0 && suspect.last.Index < other.commit.Index && r.isApplicable(other, commitFingerprintShift, suspect))
+		return index >= 0 && (other.flags&(reportProvesTerm<<index) != 0 && suspect.term < other.term && r.isApplicable(other, termEvidence, suspect) ||
+			other.flags&(reportProvesCommit<<index) != 0 && suspect.last.Index < other.commit.Index && r.isApplicable(other, commitEvidence, suspect))
 	})
 }
 
 // isApplicable reports whether the evidence in other counts against suspect. A later report may show what the suspect has synced since
 // its own. So it counts only until the suspect has had time to report again, unless it dates from another lineage than the suspect's latest.
-func (r *Replica) isApplicable(other report, fingerprintShift int, suspect report) bool {
+func (r *Replica) isApplicable(other report, kind evidenceKind, suspect report) bool {
 	findIndex := func(id topology.ReplicaID) int {
 		return slices.IndexFunc(r.recovery.reports, func(candidate report) bool { return candidate.from == id })
 	}
 	if suspect.from == r.id || findIndex(other.from) < findIndex(suspect.from) || r.now < suspect.tick+3*r.config.ElectionTicks {
 		return true
 	}
-	fingerprint := uint8(other.flags >> fingerprintShift)
-	return fingerprint != computeFingerprint(suspect.lineage) && r.findPeerLineage(suspect.from) == suspect.lineage
+	isOfOtherLineage := uint8(other.flags>>kind.fingerprintShift()) != computeFingerprint(suspect.lineage) ||
+		other.flags&reportHasLineages != 0 && other.evidenceLineages[kind] != suspect.lineage
+	return isOfOtherLineage && r.findPeerLineage(suspect.from) == suspect.lineage
 }
 
 // applyEvidence counts the local disk as lost if a report proves that, whatever an operator has said.
@@ -79,15 +93,56 @@ func (r *Replica) applyEvidence() {
 	}
 }
 
-// isCommitMissingFromMajority reports whether this replica and its reporters include a majority that lacks a committed entry. One of them has lost it.
-func (r *Replica) isCommitMissingFromMajority() bool {
-	state := r.recovery
-	membership := r.reportedMembership()
-	lacking := []topology.ReplicaID{r.id}
-	for _, report := range state.reports {
-		if report.last.IsOlderThan(state.reportedCommit) {
+// commitCheck asks the reporters again whether they lack a committed entry. Their reports may precede that commit, even if they arrived later.
+type commitCheck struct {
+	commit Position
+	nonce  uint64
+	// lacking have answered with a log that ends before commit.
+	lacking []topology.ReplicaID
+}
+
+// listReportersLackingCommit returns the replicas whose latest report ends before recovery.reportedCommit.
+func (r *Replica) listReportersLackingCommit() (lacking []topology.ReplicaID) {
+	for _, report := range r.recovery.reports {
+		if report.last.IsOlderThan(r.recovery.reportedCommit) {
 			lacking = append(lacking, report.from)
 		}
 	}
-	return r.log.last().IsOlderThan(state.reportedCommit) && membership.hasMajority(lacking)
+	return lacking
+}
+
+// completesLackingMajority reports whether this replica lacks recovery.reportedCommit, and is a majority together with others.
+func (r *Replica) completesLackingMajority(others []topology.ReplicaID) bool {
+	return r.log.last().IsOlderThan(r.recovery.reportedCommit) && r.reportedMembership().hasMajority(append(others, r.id))
+}
+
+// startCommitCheck polls the reporters that seem to lack a committed entry, if they and this replica are a majority.
+func (r *Replica) startCommitCheck() {
+	state := r.recovery
+	lacking := r.listReportersLackingCommit()
+	if r.isPrePolling() || !r.completesLackingMajority(lacking) {
+		return
+	}
+	if state.commitCheck.commit != state.reportedCommit {
+		state.commitCheck = commitCheck{commit: state.reportedCommit, nonce: r.config.Random.Uint64()}
+	}
+	for _, id := range lacking {
+		if !slices.Contains(state.commitCheck.lacking, id) {
+			r.send(Message{Kind: MessagePoll, Flag: true, To: id, Nonce: state.commitCheck.nonce})
+		}
+	}
+}
+
+// recordReport notes the answer of a replica that still lacks the commit.
+func (c *commitCheck) recordReport(m *Message) {
+	if m.Nonce == c.nonce && m.Position.IsOlderThan(c.commit) && !slices.Contains(c.lacking, m.From) {
+		c.lacking = append(c.lacking, m.From)
+	}
+}
+
+// isCommitMissingFromMajority reports whether this replica and its reporters include a majority that lacks a committed entry. One of them has lost it.
+func (r *Replica) isCommitMissingFromMajority() bool {
+	check := &r.recovery.commitCheck
+	confirmed := slices.DeleteFunc(r.listReportersLackingCommit(), func(id topology.ReplicaID) bool { return !slices.Contains(check.lacking, id) })
+	return check.commit == r.recovery.reportedCommit && r.completesLackingMajority(confirmed)
 }

@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -219,5 +221,71 @@ func TestLearnerOnAnOldDiskElectsNoLogWithoutACommit(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// C reports to B, and only then receives the entry that A commits and reports. No disk is old.
+func TestOutdatedReportRefusesNoVouch(t *testing.T) {
+	for _, isDelayed := range []bool{false, true} {
+		t.Run(fmt.Sprint("delayed ", isDelayed), func(t *testing.T) {
+			c := newCluster(t)
+			c.commit(A, B, C)
+			c.reboot(B)
+			c.step(B)
+			polls := c.takeMessages(MessagePoll)
+			deliverPoll := func(to topology.ReplicaID) {
+				c.inFlight = slices.DeleteFunc(slices.Clone(polls), func(m Message) bool { return m.To != to })
+				c.runHolding(MessageReport, B, to)
+				c.inFlight = c.takeMessages(MessageReport)
+			}
+			deliverPoll(C)
+			reports := c.takeMessages(MessageReport)
+			c.commit(A, C)
+			deliverPoll(A)
+			reports = append(reports, c.inFlight...)
+			if isDelayed {
+				slices.Reverse(reports)
+			}
+			for index := range reports {
+				c.nodes[B].HandleMessage(&reports[index])
+			}
+			if err := c.nodes[B].CheckVouch(); err != nil || len(reports) != 2 {
+				t.Fatalf("after %d reports the vouch is refused with %v, expected 2 and no refusal", len(reports), err)
+			}
+			c.runHolding(MessageAppend, B, C)
+			c.vouch(B)
+			c.requireProgress(A, B, C)
+		})
+	}
+}
+
+// One of the first lineages of A's old disk has the fingerprint of the lineage under which the evidence arose.
+func TestLateEvidenceCountsForEveryLineage(t *testing.T) {
+	for _, involveC := range []func(*testCluster){involveByCommitNotice, involveByVote} {
+		collisionCount := 0
+		for seed := uint64(0); collisionCount < 2; seed++ {
+			c := newCluster(t)
+			previous := c.nodes[A].hard.Lineage
+			c.config.Random = rand.New(rand.NewPCG(seed, seed))
+			if err := c.checkLateEvidence(involveC); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			if computeFingerprint(previous) == computeFingerprint(c.nodes[A].hard.Lineage) {
+				collisionCount++
+			}
+		}
+	}
+}
+
+func TestReportHasOnlyFingerprintsBeforeFormat7(t *testing.T) {
+	c := newCluster(t)
+	c.config.Format = &topology.ClusterFormat{}
+	c.config.Format.Raise(topology.Format6)
+	c.delivered = nil
+	if err := c.checkLateEvidence(involveByCommitNotice); err != nil {
+		t.Fatal(err)
+	}
+	if slices.ContainsFunc(c.delivered, func(m Message) bool { return m.Kind == MessageReport && m.Epoch&reportHasLineages != 0 }) {
+		t.Error("a report has lineages, which release 0.6.0 cannot decode")
 	}
 }

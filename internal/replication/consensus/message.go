@@ -56,6 +56,8 @@ const (
 	reportRedeemsShutdownToken
 	// reportIsFromLeader means that the reporter leads, and has committed an entry of its term.
 	reportIsFromLeader
+	// reportHasLineages means that Message.EvidenceLineages follows the memberships. It needs topology.Format7.
+	reportHasLineages
 )
 
 // Message is a protocol message between two replicas of one group.
@@ -72,6 +74,8 @@ type Message struct {
 	Nonce       uint64
 	Entries     []Entry
 	Memberships []Membership
+	// EvidenceLineages are the lineages whose fingerprints a report's flags hold.
+	EvidenceLineages [evidenceKindCount]uint64
 }
 
 // Append appends the encoding of m to dst. The node halves of From and To are
@@ -85,6 +89,9 @@ func (m *Message) Append(dst []byte) []byte {
 		dst = AppendEntries(dst, m.Entries)
 	case MessageReport:
 		dst = m.Memberships[1].Append(m.Memberships[0].Append(dst))
+		if m.Epoch&reportHasLineages != 0 {
+			dst = wire.AppendUvarints(dst, m.EvidenceLineages[:]...)
+		}
 	}
 	return dst
 }
@@ -104,11 +111,15 @@ func (m *Message) Decode(decoder *wire.Decoder, from, to topology.NodeID) {
 	m.Nonce = decoder.Uvarint()
 	m.Entries = m.Entries[:0]
 	m.Memberships = nil
+	clear(m.EvidenceLineages[:])
 	switch {
 	case m.Kind == MessageAppend:
 		m.Entries = DecodeEntries(decoder, m.Entries)
 	case m.Kind == MessageReport:
 		m.Memberships = []Membership{DecodeMembership(decoder), DecodeMembership(decoder)}
+		if m.Epoch&reportHasLineages != 0 {
+			m.EvidenceLineages = [...]uint64{decoder.Uvarint(), decoder.Uvarint()}
+		}
 	case m.Kind >= messageKindCount:
 		decoder.Fail()
 	}

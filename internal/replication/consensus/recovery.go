@@ -36,6 +36,7 @@ type recovery struct {
 	floor    Position
 	// reportedCommit is the newest committed position in any report, also one that has been replaced. floor is never older.
 	reportedCommit Position
+	commitCheck    commitCheck
 	// placed are the replicas of the latest Placement.
 	placed    []topology.ReplicaID
 	placement placementState
@@ -52,6 +53,7 @@ type report struct {
 	committed, latest         Membership
 	isRecovering, hasLostData bool
 	flags, lineage            uint64
+	evidenceLineages          [evidenceKindCount]uint64
 	// tick is when the report arrived.
 	tick uint64
 }
@@ -272,7 +274,7 @@ func (r *Replica) handlePoll(m *Message) {
 }
 
 func (r *Replica) buildReport(poll *Message) Message {
-	flags := r.describeEvidence()
+	flags, evidenceLineages := r.describeEvidence()
 	if r.IsReady() {
 		flags |= reportIsFromLeader
 	}
@@ -286,7 +288,7 @@ func (r *Replica) buildReport(poll *Message) Message {
 		flags |= reportRedeemsShutdownToken
 	}
 	return r.address(Message{
-		Kind: MessageReport, Flag: r.hard.Recovering, To: poll.From, Nonce: poll.Nonce, Epoch: flags,
+		Kind: MessageReport, Flag: r.hard.Recovering, To: poll.From, Nonce: poll.Nonce, Epoch: flags, EvidenceLineages: evidenceLineages,
 		Position: r.log.last(), Commit: r.log.position(r.commit), Memberships: []Membership{r.committedMembership(), r.Membership()},
 	})
 }
@@ -301,6 +303,9 @@ func (r *Replica) handleReport(m *Message) {
 	}
 	if r.shutdown != nil {
 		r.handleShutdownReport(m)
+	}
+	if r.recovery != nil {
+		r.recovery.commitCheck.recordReport(m)
 	}
 	if r.recovery == nil || m.Nonce != r.recovery.nonce {
 		return
@@ -324,7 +329,7 @@ func (r *Replica) addReport(m *Message) {
 	state.reports = slices.DeleteFunc(state.reports, func(other report) bool { return other.from == m.From })
 	state.reports = append(state.reports, report{
 		from: m.From, term: m.Term, last: m.Position, commit: m.Commit, committed: m.Memberships[0], latest: m.Memberships[1],
-		isRecovering: m.Flag, hasLostData: m.Epoch&reportHasLostData != 0, flags: m.Epoch, lineage: m.Lineage, tick: r.now,
+		isRecovering: m.Flag, hasLostData: m.Epoch&reportHasLostData != 0, flags: m.Epoch, lineage: m.Lineage, evidenceLineages: m.EvidenceLineages, tick: r.now,
 	})
 	r.applyEvidence()
 	for _, committed := range []Position{m.Commit, m.Memberships[0].Position} {
@@ -332,6 +337,7 @@ func (r *Replica) addReport(m *Message) {
 			state.reportedCommit = committed
 		}
 	}
+	r.startCommitCheck()
 	r.evaluateReports()
 }
 

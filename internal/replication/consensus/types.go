@@ -119,7 +119,9 @@ type Config struct {
 	RestoredTerm topology.Term
 	// Machine identifies the machine that the process runs on.
 	Machine uint64
-	Random  *rand.Rand
+	// Format limits the fields that messages may have.
+	Format *topology.ClusterFormat
+	Random *rand.Rand
 }
 
 // DurableState is the state of a replica on its disk.

@@ -121,6 +121,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	set.options.WAL.Incarnation = options.Random.Uint64()
 	set.config = consensus.Config{HeartbeatTicks: HeartbeatTicks, ElectionTicks: ElectionTicks, Machine: options.Machine, Random: options.Random}
 	set.config.RestoredTerm = options.RestoredTerm
+	set.config.Format = options.Format
 	set.config.IsBatch = isBatchEntry
 	h := &Host{groupSet: set}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
