@@ -54,7 +54,7 @@ var tieringMutants = []mutant{
 		{"storage/store/tiering/collect.go", " || hasStub || ", " || hasStub && false || "},
 	}},
 	{"deletion ignores published lists", "simulation.TestAnotherHistoryKeepsItsObjects", false, []substitution{
-		{"storage/store/tiering/collect.go", "isClaimed[listing.URL] = true", "isClaimed[listing.URL] = false"},
+		{"storage/store/tiering/collect.go", "isClaimed[getObjectName(listing)] = true", "isClaimed[getObjectName(listing)] = false"},
 	}},
 	{"list of another history expires", "simulation.TestAnotherHistoryKeepsItsObjects", false, []substitution{
 		{"storage/store/tiering/collect.go", "return !isKnown", "return !isKnown && false"},

@@ -27,8 +27,22 @@ type ObjectAccess struct {
 	Block func(wait func()) error
 }
 
+func indicatesLoss(err error) bool {
+	return errors.Is(err, ErrCorruption) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF)
+}
+
+// getCancellationError returns the error of a read whose context has ended. The cause may be the loss of another file, which must
+// not count as that of the object.
+func getCancellationError(ctx context.Context) error {
+	cause := context.Cause(ctx)
+	if indicatesLoss(cause) || errors.Is(cause, ErrObjectLost) {
+		return fmt.Errorf("%w: %s", ctx.Err(), cause.Error())
+	}
+	return cause
+}
+
 func wrapObjectError(url string, cause error) error {
-	if errors.Is(cause, ErrCorruption) || errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, io.EOF) {
+	if indicatesLoss(cause) {
 		return fmt.Errorf("%w %s: %s", ErrObjectLost, url, cause.Error())
 	}
 	return fmt.Errorf("%w from %s: %w", ErrObject, url, cause)

@@ -118,7 +118,11 @@ func (o *objectCache) readAt(ctx context.Context, url string, dst []byte, offset
 	if o.store == nil {
 		return errNoObjectStore
 	}
-	return o.store.ReadAt(ctx, url, dst, offset)
+	err := o.store.ReadAt(ctx, url, dst, offset)
+	if err != nil && ctx.Err() != nil {
+		return getCancellationError(ctx)
+	}
+	return err
 }
 
 // isPresent reports whether a chunk is held, requested or cached. It requires mutex.
@@ -192,7 +196,7 @@ func (o *objectCache) fetchChunks(decoder *Decoder, file *File, first, end int64
 		case err != nil:
 			return nil, err
 		case ctx.Err() != nil:
-			return nil, wrapObjectError(file.Listing.ObjectURL(), context.Cause(ctx))
+			return nil, wrapObjectError(file.Listing.ObjectURL(), getCancellationError(ctx))
 		case request.err == nil:
 			return request.payloads[first-request.first:], nil
 		}

@@ -1,26 +1,11 @@
 package merge
 
 import (
-	"slices"
-
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
-	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
-
-// canSkipUnread reports whether the input is damaged or a stub, and all that the current source has within times is deleted or has expired.
-func (s *segmentStream) canSkipUnread(times row.TimeRange) bool {
-	if file := s.reader.File(); !file.Damaged() && !file.IsStub() {
-		return false
-	}
-	return times.Max < s.floor || slices.ContainsFunc(s.tombstones, func(tombstone *segment.Tombstone) bool {
-		deleted := tombstone.TimesOf(s.source)
-		return deleted.Contains(times.Min) && deleted.Contains(times.Max) &&
-			tombstone.Series.FindCoverage(s.source&^segment.ArchiveSource) == series.AllFields
-	})
-}
 
 // segmentStream yields the blocks of one merge input, source by source, without hidden data.
 type segmentStream struct {
@@ -30,8 +15,10 @@ type segmentStream struct {
 	nextChunk   int
 	entries     []segment.SourceEntry // The rest of the current directory chunk.
 	source      row.SourceID
-	floor       int64           // The result of findSourceFloor for source.
-	storedTimes segment.TimeSet // Scratch memory.
+	floor       int64                 // The result of findSourceFloor for source.
+	storedTimes segment.TimeSet       // Scratch memory.
+	hiddenTimes segment.TimeSet       // Scratch memory.
+	fields      []segment.LastReading // The result of loadFields for source.
 	index       segment.SourceIndex
 	blocks      []segment.BlockEntry // The rest of the current source.
 	substitute  *substituteReader    // Nil unless another object supplies the blocks.
@@ -61,6 +48,9 @@ func (s *segmentStream) beginSource() error {
 	entry := s.entries[0]
 	s.source, s.floor = entry.Source, s.job.findSourceFloor(entry.Source)
 	s.entries = s.entries[1:]
+	if err := s.loadFields(); err != nil {
+		return err
+	}
 	if s.canSkipUnread(entry.Times) {
 		s.blocks = nil
 		return nil

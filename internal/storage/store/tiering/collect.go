@@ -36,6 +36,8 @@ const (
 //  4. It was never listed, and is of a later term or of another epoch. Its listing may yet commit.
 //  5. Its uploader's grace period has not passed. That uploader may be of another history, and has yet to publish it.
 //
+// An object is identified by its name, which is unique. Several URLs may lead to the same storage.
+//
 // Within one history, a wrong clock thus deletes nothing that a later read needs.
 type collection struct {
 	*Worker
@@ -43,9 +45,10 @@ type collection struct {
 	request  Request
 	settings Settings
 	now      time.Time
-	// history is that of current.Objects. ordinals maps its URLs to their last listings.
+	// history is that of current.Objects. ordinals maps the names of its objects to their last listings.
 	history      []*segment.Listing
 	ordinals     map[string]int
+	directories  []string // The present one, and those of history.
 	removalCount int
 }
 
@@ -91,10 +94,11 @@ func (c *collection) collectDirectories(ctx context.Context) (err error) {
 	present := locateShard(c.settings.Location, c.Node.ClusterID, c.request.Shard)
 	hasListedObject := map[string]bool{present: false} // By directory.
 	for ordinal, listing := range c.history {
-		directory, _ := splitURL(listing.URL)
-		c.ordinals[listing.URL], hasListedObject[directory] = ordinal, hasListedObject[directory] || c.current.Objects.FindListing(listing.URL) != nil
+		directory, name := splitURL(listing.URL)
+		c.ordinals[name], hasListedObject[directory] = ordinal, hasListedObject[directory] || c.current.Objects.FindListing(listing.URL) != nil
 	}
-	for _, directory := range slices.Sorted(maps.Keys(hasListedObject)) {
+	c.directories = slices.Sorted(maps.Keys(hasListedObject))
+	for _, directory := range c.directories {
 		// The operator may have removed an earlier location that holds no listed object.
 		if failure := c.collectDirectory(ctx, directory, hasListedObject[directory]); directory == present || hasListedObject[directory] {
 			err = errors.Join(err, failure)
@@ -127,11 +131,11 @@ func (c *collection) collectDirectory(ctx context.Context, directory string, has
 			if err := c.addClaims(ctx, directory, fileName, isClaimed); err != nil {
 				return err
 			}
-		case c.isUnused(directory+"/"+name.String(), name):
+		case c.isUnused(name):
 			unused = append(unused, fileName)
 		}
 	}
-	unused = slices.DeleteFunc(unused, func(fileName string) bool { return isClaimed[directory+"/"+removeSuffixes(fileName)] })
+	unused = slices.DeleteFunc(unused, func(fileName string) bool { return isClaimed[removeSuffixes(fileName)] })
 	if len(unused) == 0 {
 		return nil
 	}
@@ -162,7 +166,7 @@ func (c *collection) publishList(ctx context.Context, directory string, hasListe
 	return c.Node.Store.Remove(ctx, directory+"/"+previous.fileName)
 }
 
-// addClaims adds the URLs of the listed objects in another published list to isClaimed, or removes that list if it has expired.
+// addClaims adds the names of the listed objects in another published list to isClaimed, or removes that list if it has expired.
 func (c *collection) addClaims(ctx context.Context, directory, fileName string, isClaimed map[string]bool) error {
 	listName, _ := parseObjectName(fileName) // The caller has checked it.
 	history, err := c.readList(ctx, directory, fileName)
@@ -170,7 +174,7 @@ func (c *collection) addClaims(ctx context.Context, directory, fileName string, 
 		return err
 	}
 	isOfOtherHistory := consensus.EpochOf(listName.term) > consensus.EpochOf(c.request.Term) || slices.ContainsFunc(history, func(listing *segment.Listing) bool {
-		_, isKnown := c.ordinals[listing.URL]
+		_, isKnown := c.ordinals[getObjectName(listing)]
 		return !isKnown
 	})
 	if !isOfOtherHistory && listName.expirySeconds < c.now.Unix() {
@@ -178,21 +182,21 @@ func (c *collection) addClaims(ctx context.Context, directory, fileName string, 
 	}
 	listings, _ := manifest.SelectUnreplaced(history)
 	for _, listing := range listings {
-		isClaimed[listing.URL] = true
+		isClaimed[getObjectName(listing)] = true
 	}
 	return nil
 }
 
 // isUnused reports whether rules 1, 4 and 5 let an object be deleted.
-func (c *collection) isUnused(url string, name objectName) bool {
+func (c *collection) isUnused(name objectName) bool {
 	if name.expirySeconds >= c.now.Unix() {
 		return false
 	}
-	ordinal, wasListed := c.ordinals[url]
+	ordinal, wasListed := c.ordinals[name.String()]
 	if !wasListed {
 		return name.term <= c.request.Term && consensus.EpochOf(name.term) == consensus.EpochOf(c.request.Term)
 	}
-	if c.current.Objects.FindListing(url) != nil {
+	if c.current.Objects.FindListing(c.history[ordinal].URL) != nil {
 		return false
 	}
 	return c.findReplacement(ordinal).UploadSeconds < c.now.Add(-c.settings.Grace).Unix()
@@ -217,9 +221,12 @@ func (c *collection) removeObjects(ctx context.Context, directory string, fileNa
 	hashes := slices.Concat(members.URLHashes, c.ListStubs(c.current).URLHashes)
 	slices.Sort(hashes)
 	for _, fileName := range fileNames {
-		url := directory + "/" + removeSuffixes(fileName)
-		_, hasStub := slices.BinarySearch(hashes, xxh3.HashString(url))
-		ordinal, wasListed := c.ordinals[url]
+		name := removeSuffixes(fileName)
+		hasStub := slices.ContainsFunc(c.directories, func(known string) bool {
+			_, isFound := slices.BinarySearch(hashes, xxh3.HashString(known+"/"+name))
+			return isFound
+		})
+		ordinal, wasListed := c.ordinals[name]
 		if c.removalCount == maxRemovalCount || hasStub || wasListed && c.findReplacement(ordinal).Index > members.DurableIndex {
 			continue
 		}

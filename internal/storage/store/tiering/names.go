@@ -3,9 +3,11 @@ package tiering
 import (
 	"encoding/binary"
 	"fmt"
+	"path"
 	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
 // The URL of a listing or a published list is LOCATION/CLUSTER/SHARD/NAME, before its suffix. A name has the term of the leader
@@ -44,6 +46,8 @@ func LocateRestored(location, clusterID string, shard topology.ShardID, term top
 func locateShard(location, clusterID string, shard topology.ShardID) string {
 	return fmt.Sprintf("%s/%s/%d", location, clusterID, shard)
 }
+
+func getObjectName(listing *segment.Listing) string { return path.Base(listing.URL) }
 
 // splitURL returns the parts of url before and after its last slash.
 func splitURL(url string) (directory, name string) {

@@ -82,6 +82,11 @@ func (w *Worker) planExchange(current *manifest.Version) []*manifest.Segment {
 	policy.CanMerge = func(current *manifest.Version, stored *manifest.Segment) bool {
 		return policy.CanRewrite(current, stored) && stored.ObjectFault() == nil
 	}
+	for rank, stored := range current.Segments { // The stub has all the contents of an object without readings.
+		if stored.ObjectFault() != nil && stored.Times == segment.NoTime && stored.ArchiveTimes == segment.NoTime && policy.CanRewrite(current, stored) {
+			return current.Segments[rank : rank+1]
+		}
+	}
 	if inputs := policy.PlanCleanup(current); inputs != nil {
 		return inputs
 	}

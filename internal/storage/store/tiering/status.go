@@ -2,8 +2,12 @@ package tiering
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
@@ -36,11 +40,34 @@ func (w *Worker) Describe(current *manifest.Version) Status {
 		}
 		if fault := stored.ObjectFault(); fault != nil {
 			status.LostObjectCount++
-			status.Err = cmp.Or(status.Err, fault)
+			if status.Err == nil {
+				status.Err = describeLoss(current, stored, fault)
+			}
 		}
 	}
 	status.Err = cmp.Or(status.Err, w.findFailure())
 	return status
+}
+
+// describeLoss adds to the fault of a stub what its remedies need.
+func describeLoss(current *manifest.Version, lost *manifest.Segment, fault error) error {
+	description := fmt.Sprintf("it has %d bytes and the log range [%d, %d]", lost.Listing.Object.Size, lost.First, lost.Last.Index)
+	if times := segment.Union(lost.Times, lost.ArchiveTimes); times.Min <= times.Max {
+		description += ", and its time range is" + formatDeletionFlags(current, times)
+	}
+	return fmt.Errorf("%w; %s", fault, description)
+}
+
+// formatDeletionFlags returns the flags of sensorlog delete for times, each after a space. Only whole days can be deleted below the readings floor.
+func formatDeletionFlags(current *manifest.Version, times row.TimeRange) (flags string) {
+	times = segment.Union(times, segment.Widen(segment.Intersect(times, segment.Before(current.Floors.Readings)), segment.Day))
+	if times.Min > math.MinInt64 {
+		flags += " --start " + segment.FormatTimestamp(times.Min)
+	}
+	if times.Max < math.MaxInt64 {
+		flags += " --end " + segment.FormatTimestamp(times.Max+1)
+	}
+	return flags
 }
 
 func (w *Worker) isBacklog(stored *manifest.Segment) bool {
