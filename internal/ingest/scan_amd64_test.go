@@ -3,16 +3,19 @@
 package ingest
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/sys/guardtest"
 )
 
-func newPaddedText(text string) paddedText { return padText(slices.Grow([]byte(text), paddingBytes)) }
+func newPaddedText(t *testing.T, text string) paddedText {
+	return padText(guardtest.Clone(t, []byte(text), paddingBytes))
+}
 
 func TestVectorLineSearchAgreesWithScalar(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 0))
@@ -21,7 +24,7 @@ func TestVectorLineSearchAgreesWithScalar(t *testing.T) {
 		for range random.IntN(300) {
 			built.WriteString(pick(random, " ", `\ `, `\`, "\n", "\n", "\t", "é", "m", strings.Repeat("x", random.IntN(130))))
 		}
-		text := newPaddedText(built.String())
+		text := newPaddedText(t, built.String())
 		limit := random.IntN(len(text) + 1)
 		var expected, actual [lookaheadLines]lookahead
 		expectedCount, expectedEnd := text.findLinesScalar(&expected, 0, limit)
@@ -52,10 +55,18 @@ func TestVectorLoopFindsFieldsInAnyOrder(t *testing.T) {
 	random.Shuffle(len(fields), func(first, second int) { fields[first], fields[second] = fields[second], fields[first] })
 	known := newDictionary(names, ends)
 	scan := fieldScan{
-		text: newPaddedText(strings.Repeat(" ", minVectorPosition) + strings.Join(fields, ",")), position: minVectorPosition,
+		text: newPaddedText(t, strings.Repeat(" ", minVectorPosition)+strings.Join(fields, ",")), position: minVectorPosition,
 		output: make([]byte, 0, 1<<14), layout: &layout{indexes: indexes, nameList: known.nameList, dictionary: known},
 	}
 	if !scan.scanCommonFields() || scan.fieldCount != len(fields) {
 		t.Fatalf("the loop stopped after %d of %d fields, at %.80q", scan.fieldCount, len(fields), scan.text[scan.position:])
+	}
+	complete := scan
+	memory := guardtest.Allocate[byte](t, len(complete.output), 0)
+	for capacity := range len(memory) {
+		scan = fieldScan{text: complete.text, position: minVectorPosition, output: memory[len(memory)-capacity:][:0], layout: complete.layout}
+		if scan.scanCommonFields() || !bytes.HasPrefix(complete.output, scan.output) {
+			t.Fatalf("an output of the capacity %d became %x, expected a part of %x", capacity, scan.output, complete.output)
+		}
 	}
 }

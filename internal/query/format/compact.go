@@ -24,9 +24,6 @@ type distinctTimestamps struct {
 
 // findDistinct takes 1 to distinctBlockValues timestamps, and returns the used part of d.values.
 func (d *distinctTimestamps) findDistinct(timestamps []int64) []int64 {
-	if hasWideKernels {
-		return d.values[:findDistinctWords(d, &timestamps[0], len(timestamps))]
-	}
 	values := d.values[:0]
 	for position, timestamp := range timestamps {
 		index := slices.Index(values, timestamp)

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/sys/fatal"
 )
 
 // piecePaddingBytes is the length up to which joinSeries keeps the longest piece of a SeriesLayout in registers.
@@ -98,9 +99,10 @@ func (p *SeriesPrinter) appendBlock(dst, names []byte, timestamps []int64) (exte
 func (p *SeriesPrinter) joinBlock(dst, names []byte, count int) (extended, remainingNames []byte) {
 	layout := &p.layout
 	if hasKernels {
-		seriesBytes := len(layout.BeforeName) + len(layout.AfterName) + numberSlotBytes + len(layout.BeforeValue) + len(layout.AfterValue)
-		dst = slices.Grow(dst, len(names)+count*seriesBytes+len(p.values.text)+piecePaddingBytes)
+		layoutBytes := len(layout.BeforeName) + len(layout.AfterName) + len(layout.BeforeValue) + len(layout.AfterValue)
+		dst = slices.Grow(dst, len(names)+count*layoutBytes+p.timestamps.boundTextBytes(count)+p.values.boundTextBytes(count)+piecePaddingBytes)
 		textBytes, nameBytes := joinSeries(&dst[:cap(dst)][len(dst)], p, &names[0], count)
+		fatal.CheckBound("joinSeries", len(dst)+textBytes+piecePaddingBytes, cap(dst))
 		if textBytes > 0 {
 			return dst[:len(dst)+textBytes], names[nameBytes:]
 		}

@@ -45,6 +45,10 @@ func (v *valueTexts) resetSlots(count int) {
 
 func (v *valueTexts) getText(index int) []byte { return v.text[v.offsets[index]:][:v.lengths[index]] }
 
+// boundTextBytes returns at least the total length of the count texts that were printed last. Texts may share a slot, so this can
+// exceed len(v.text). A text that is longer than a slot has its own bytes after the slots.
+func (v *valueTexts) boundTextBytes(count int) int { return max(len(v.text), count*numberSlotBytes) }
+
 // printValues takes 1 to blockValues values.
 func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 	kinds := column.Kinds[start:end]
@@ -159,16 +163,11 @@ func (v *valueTexts) appendElements(dst []byte, column *codec.Column, isContinue
 func (v *valueTexts) appendBlock(dst []byte, count int, isContinued bool) []byte {
 	offset := len(dst)
 	text := v.text[:cap(v.text)]
-	dst = slices.Grow(dst, len(v.text)+count+copyBlockBytes+1)
+	dst = slices.Grow(dst, v.boundTextBytes(count)+count+copyBlockBytes+1)
 	dst = dst[:cap(dst)]
 	if isContinued {
 		dst[offset] = ','
 		offset++
-	}
-	if hasKernels {
-		if textBytes := joinElements(&dst[offset], v, count); textBytes > 0 {
-			return dst[:offset+textBytes-1]
-		}
 	}
 	for index, length := range v.lengths[:count] {
 		source := text[v.offsets[index]:]

@@ -46,14 +46,3 @@ func printLongIntegers(dst *valueTexts, integers *int64, count int) (hasRest boo
 //
 //go:noescape
 func joinSeries(dst *byte, printer *SeriesPrinter, names *byte, count int) (textBytes, nameBytes int)
-
-// joinElements writes the first count texts, each before a comma, and returns their size. It returns 0 if one has
-// copyBlockBytes or more. It reads and writes up to copyBlockBytes past each text.
-//
-//go:noescape
-func joinElements(dst *byte, texts *valueTexts, count int) (textBytes int)
-
-// findDistinctWords is findDistinct.
-//
-//go:noescape
-func findDistinctWords(dst *distinctTimestamps, timestamps *int64, count int) (distinctCount int)

@@ -21,11 +21,3 @@ func printLongIntegers(*valueTexts, *int64, int) bool {
 func joinSeries(*byte, *SeriesPrinter, *byte, int) (int, int) {
 	panic("joinSeries requires hasKernels")
 }
-
-func joinElements(*byte, *valueTexts, int) int {
-	panic("joinElements requires hasKernels")
-}
-
-func findDistinctWords(*distinctTimestamps, *int64, int) int {
-	panic("findDistinctWords requires hasWideKernels")
-}

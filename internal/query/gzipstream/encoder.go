@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/flate"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/fatal"
 )
 
 const (
@@ -148,6 +150,7 @@ func (e *Encoder) tryFixedCode(text []byte) (isCompressed bool) {
 	e.AddHint(len(text), len(text), 0) // It ends the last literals.
 	if hasKernel {
 		encodeText(&writer, &tables, slices.Grow(text, paddingBytes), e.hints)
+		fatal.CheckBound("encodeText", len(writer.bytes), cap(writer.bytes))
 	} else {
 		writer.writeText(text, e.hints)
 	}

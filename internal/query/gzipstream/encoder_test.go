@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/guardtest"
 )
 
 // appendRandomText appends numbers, arbitrary bytes and repetitions, and gives encoder right, partly right and invalid hints.
@@ -72,8 +74,8 @@ func TestKernelEqualsPortableCode(t *testing.T) {
 		encoder.AddHint(len(text), len(text), 0)
 		var expected bitWriter
 		expected.writeText(text, encoder.hints)
-		actual := bitWriter{bytes: make([]byte, 0, 2*len(text)+paddingBytes)}
-		encodeText(&actual, &tables, slices.Grow(text, paddingBytes), encoder.hints)
+		actual := bitWriter{bytes: guardtest.Allocate[byte](t, 0, 2*len(text)+paddingBytes)}
+		encodeText(&actual, &tables, guardtest.Clone(t, text, paddingBytes), guardtest.Clone(t, encoder.hints, 0))
 		if !bytes.Equal(actual.bytes, expected.bytes) || actual.pending != expected.pending || actual.pendingCount != expected.pendingCount {
 			t.Fatalf("text %d gives %d bytes, expected the %d bytes of the portable code", iteration, len(actual.bytes), len(expected.bytes))
 		}

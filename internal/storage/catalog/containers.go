@@ -5,8 +5,6 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/juniper-grid/sensorlog/internal/sys/publish"
 )
 
 // The containers in this file have one writer and any number of lock-free
@@ -48,7 +46,7 @@ func (v *vector[T]) append(items ...T) {
 		v.array.Store(&grown)
 	}
 	copy((*v.array.Load())[length:], items)
-	publish.Uint64(&v.length, uint64(needed))
+	v.length.Store(uint64(needed))
 }
 
 // appendItem is a cheaper append of one item.
@@ -60,7 +58,7 @@ func (v *vector[T]) appendItem(item T) {
 		return
 	}
 	(*array)[length] = item
-	publish.Uint64(&v.length, uint64(length+1))
+	v.length.Store(uint64(length + 1))
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -174,7 +172,7 @@ func (d *dictionary) insert(key []byte) uint32 {
 	for index := hash; ; index++ {
 		target := &slots[index&uint64(len(slots)-1)]
 		if slot := target.Load(); slot == 0 || slot>>32 == hash && bytes.Equal(d.bytesOf(uint32(slot)-1), key) {
-			publish.Uint64(target, hash<<32|uint64(id+1))
+			target.Store(hash<<32 | uint64(id+1))
 			return id
 		}
 	}
@@ -183,7 +181,7 @@ func (d *dictionary) insert(key []byte) uint32 {
 func storeSlot(slots []atomic.Uint64, slot uint64) {
 	for index := slot >> 32; ; index++ {
 		if target := &slots[index&uint64(len(slots)-1)]; target.Load() == 0 {
-			publish.Uint64(target, slot)
+			target.Store(slot)
 			return
 		}
 	}
@@ -220,7 +218,7 @@ func (p *postings) add(list, value uint32) {
 	current := atomic.LoadUint64(head)
 	if uint32(current) != 0 {
 		if last := p.linkAt(uint32(current) - 1); last.first+last.count.Load() == value {
-			publish.Uint32(&last.count, last.count.Load()+1)
+			last.count.Store(last.count.Load() + 1)
 			publishCell(head, current+1<<32)
 			return
 		}
@@ -231,7 +229,7 @@ func (p *postings) add(list, value uint32) {
 	added := p.linkAt(p.linkCount)
 	added.first = value
 	added.previous = uint32(current)
-	publish.Uint32(&added.count, 1)
+	added.count.Store(1)
 	p.linkCount++
 	publishCell(head, (current>>32+1)<<32|uint64(p.linkCount))
 }
@@ -270,7 +268,7 @@ func (p *postings) containsFunc(list uint32, isMatch func(value uint32) bool) bo
 
 // publishCell changes an element of a vector, which readers load atomically.
 func publishCell(cell *uint64, value uint64) {
-	publish.Uint64((*atomic.Uint64)(unsafe.Pointer(cell)), value)
+	atomic.StoreUint64(cell, value)
 }
 
 // viewString returns immutable bytes as a string without copying them.

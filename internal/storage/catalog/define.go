@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
-	"github.com/juniper-grid/sensorlog/internal/sys/publish"
 )
 
 // Mark is a position in a catalog's history: the number of sources and series defined so far, dropped ones
@@ -19,7 +18,7 @@ func (c *Catalog) Mark() Mark {
 }
 
 func (x *index) setMark(mark Mark) {
-	publish.Uint64(&x.mark, uint64(mark.Sources)<<32|uint64(mark.Series))
+	x.mark.Store(uint64(mark.Sources)<<32 | uint64(mark.Series))
 }
 
 // PrefetchSources loads the table slots of the next named rows, and returns the rows after those.
@@ -183,6 +182,6 @@ func (x *index) addPendingFields(slot uint32) {
 	x.fields.extend(slot, x.pendingNames)
 	schema := x.schemas.at(int(slot))
 	publishCell(schema, *schema+uint64(x.hashSource(slot).ChecksumSchema(added)))
-	publish.Uint64(&x.storedSeriesCount, x.storedSeriesCount.Load()+uint64(len(x.pendingNames)))
+	x.storedSeriesCount.Store(x.storedSeriesCount.Load() + uint64(len(x.pendingNames)))
 	x.pendingNames = x.pendingNames[:0]
 }

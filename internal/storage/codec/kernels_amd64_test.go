@@ -18,5 +18,6 @@ func TestAVX2KernelsProduceIdenticalBlocks(t *testing.T) {
 	TestKernelSetsProduceIdenticalSums(t)
 	TestKernelSetsConvertAlike(t)
 	TestKernelSetsPackRemaindersAlike(t)
+	TestKernelsStayWithinTheirPadding(t)
 	checkPresenceRoundTrips(t)
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/fatal"
 )
 
 // The header of a presence set is a varint: a count of listed rows, shifted left
@@ -51,7 +53,14 @@ func (b Bitmap) invert(dst Bitmap, rowCount int) Bitmap {
 // AppendPositions appends the rows of the set, of which there are at most maxCount, to dst.
 func (b Bitmap) AppendPositions(dst []uint16, maxCount int) []uint16 {
 	positions, added := extendSlice(dst, maxCount+positionPadding)
-	return positions[:len(dst)+kernels.listPositions(added, b)]
+	return positions[:len(dst)+b.listRows(added)]
+}
+
+// listRows stores the rows of the set in positions, which has positionPadding further elements, and returns their number.
+func (b Bitmap) listRows(positions []uint16) (count int) {
+	count = kernels.listPositions(positions, b)
+	fatal.CheckBound("listPositions", count+positionPadding, cap(positions))
+	return count
 }
 
 // ExtractRows returns, in the memory of dst, the set of the indexes that the rows of b have among those of its superset.
@@ -77,7 +86,7 @@ func (e *Encoder) AppendPresence(dst []byte, present Bitmap, presentCount, rowCo
 	}
 	positions := e.arena.positions.allocate(1 + rowCount + positionPadding)
 	positions[0] = math.MaxUint16
-	kernels.listPositions(positions[1:], listed)
+	listed.listRows(positions[1:])
 	gaps := e.arena.words.allocate(listedCount + vectorLanes)[:listedCount]
 	kernels.listGaps(gaps, positions)
 	start := len(dst)

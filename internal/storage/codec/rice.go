@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/fatal"
 )
 
 // The dense coders split each zigzag code at a shift. They store three parts: the
@@ -48,12 +50,15 @@ func (e *Encoder) appendDense(dst []byte, residuals *residualCodes) ([]byte, res
 		limitBits := riceBits - riceBits/64 - len(codes)*int(huffmanShift)
 		if counts.boundHuffmanBits(len(codes)) < limitBits && e.huffman.buildHuffman(&counts) < limitBits {
 			dst = appendRemainders(e.huffman.appendLengths(append(dst, byte(huffmanShift))), codes, huffmanShift)
-			dst = dst[:len(dst)+kernels.writePrefixCodes(dst[len(dst):cap(dst)], quotients, &e.huffman)]
+			byteCount := kernels.writePrefixCodes(dst[len(dst):cap(dst)], quotients, &e.huffman)
+			fatal.CheckBound("writePrefixCodes", len(dst)+byteCount, cap(dst))
+			dst = dst[:len(dst)+byteCount]
 			return appendExcesses(dst, codes, quotients, huffmanShift, huffmanEscape), coderHuffman
 		}
 	}
 	dst = appendRemainders(dst, codes, shift)
 	byteCount, hasEscape := kernels.writeUnaryCodes(dst[len(dst):cap(dst)], codes, shift)
+	fatal.CheckBound("writeUnaryCodes", len(dst)+byteCount, cap(dst))
 	dst = dst[:len(dst)+byteCount]
 	if hasEscape {
 		quotients := e.arena.allocateSymbols(len(codes))

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/guardtest"
 )
 
 func runWithPortableKernels(run func()) {
@@ -17,10 +19,12 @@ func isClose(actual, expected, tolerance float64) bool {
 }
 
 func TestKernelsAgreeWithPortableLoops(t *testing.T) {
+	const maxCount = 50
+	guardedTimestamps, guardedFloats := guardtest.Allocate[int64](t, maxCount, 0), guardtest.Allocate[float64](t, maxCount, 0)
 	for seed := range uint64(20_000) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		timestamps := make([]int64, 1+random.IntN(50))
-		floats := make([]float64, len(timestamps))
+		start := maxCount - 1 - random.IntN(maxCount)
+		timestamps, floats := guardedTimestamps[start:], guardedFloats[start:]
 		timestamp := random.Int64N(1e4) - 5e3
 		for i := range timestamps {
 			timestamp += 1 + random.Int64N(100)

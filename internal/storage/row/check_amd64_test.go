@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"golang.org/x/sys/unix"
+	"github.com/juniper-grid/sensorlog/internal/sys/guardtest"
 )
 
 func drawCommonRow(random *rand.Rand, dst []byte) []byte {
@@ -75,14 +75,7 @@ func TestCheckKernelAcceptsCommonRowsAndNoMalformedOnes(t *testing.T) {
 
 func TestCheckKernelsReadNoPageAfterTheRows(t *testing.T) {
 	pageBytes := os.Getpagesize()
-	memory, err := unix.Mmap(-1, 0, 2*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err == nil {
-		defer func() { _ = unix.Munmap(memory) }()
-		err = unix.Mprotect(memory[pageBytes:], unix.PROT_NONE)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	memory := guardtest.Allocate[byte](t, pageBytes, 0)
 	random := rand.New(rand.NewPCG(2, 2))
 	for range 20_000 {
 		rows := AppendRow(drawCommonRow(random, nil), 0, 0, Field{})

@@ -4,13 +4,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/guardtest"
 )
 
 func TestScatterNumbersEqualsCursor(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for iteration := range 5000 {
 		count := random.IntN(12)
-		slots := make([]uint32, count+1)
+		slots := guardtest.Allocate[uint32](t, count+1, 0)
 		for field, slot := range random.Perm(count) {
 			slots[field] = uint32(slot)
 			if random.IntN(8) == 0 {
@@ -42,6 +44,7 @@ func TestScatterNumbersEqualsCursor(t *testing.T) {
 			encoded = AppendValue(encoded, value)
 		}
 		PutHeader(encoded, 0, 0)
+		encoded = guardtest.Clone(t, encoded, 0)
 		expectedTimestamps := slices.Clone(timestamps)
 		expectedKinds := slices.Clone(kinds)
 		expectedBits := slices.Clone(bits)

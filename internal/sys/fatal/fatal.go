@@ -1,4 +1,4 @@
-// Package fatal ends the process after a panic in code that changes replicated state.
+// Package fatal ends the process after a defect that may have damaged its state.
 package fatal
 
 import (
@@ -14,4 +14,17 @@ func ExitOnPanic() {
 		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
 		os.Exit(2)
 	}
+}
+
+// CheckBound exits like ExitOnPanic if the assembly kernel with the given name accesses more elements than its array's capacity.
+// A caller that recovered would go on with a damaged heap.
+func CheckBound(kernel string, count, capacity int) {
+	if count > capacity {
+		exitAfterOverrun(kernel, count, capacity)
+	}
+}
+
+func exitAfterOverrun(kernel string, count, capacity int) {
+	defer ExitOnPanic()
+	panic(fmt.Sprintf("%s accesses %d elements of an array with the capacity %d", kernel, count, capacity))
 }

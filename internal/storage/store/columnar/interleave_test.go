@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/guardtest"
 )
 
 func TestInterleaverKeepsTheNewestValueOfEachRow(t *testing.T) {
@@ -46,7 +47,7 @@ func checkInterleaver(t *testing.T, merger *interleaver, seed uint64) {
 	}
 	rows, actual := merger.finishRows()
 	for i := range inputs {
-		merger.depositValues(words[i], inputs[i].Kinds, inputs[i].Bits)
+		merger.depositValues(guardtest.Clone(t, words[i], 0), guardtest.Clone(t, inputs[i].Kinds, 0), guardtest.Clone(t, inputs[i].Bits, 0))
 	}
 	positions := slices.Sorted(maps.Keys(expected))
 	if !slices.Equal(rows, codec.MakeBitmap(nil, positions, rowCount)) || actual.Len() != len(positions) {

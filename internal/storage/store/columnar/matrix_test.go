@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/guardtest"
 )
 
 // drawRawValue returns a value of any kind and any payload size.
@@ -60,7 +62,7 @@ func checkRowDecoders(t *testing.T, seed uint64) {
 			expected[cell{cursor.Field, row.Row(rows[start:]).Timestamp()}] = cursor.Value
 		}
 	}
-	converter.Rows.Data = append(rows, make([]byte, PaddingBytes)...) //nolint:gocritic // rows is no longer used.
+	converter.Rows.Data = guardtest.Clone(t, rows, PaddingBytes)[:len(rows)+PaddingBytes]
 	converter.Rows.Entries = converter.Rows.Sort(converter.Rows.Entries)
 	var block segment.Block
 	converter.Begin(fieldCount, nil, nil)
@@ -79,6 +81,10 @@ func checkRowDecoders(t *testing.T, seed uint64) {
 }
 
 func TestSelectionKeepsExactlyThePresentCells(t *testing.T) {
+	const maxCount = 200
+	inputKinds, outputKinds := guardtest.Allocate[row.Kind](t, maxCount, compressPaddingCells), guardtest.Allocate[row.Kind](t, maxCount, compressPaddingCells)
+	inputBits, outputBits := guardtest.Allocate[uint64](t, maxCount, compressPaddingCells), guardtest.Allocate[uint64](t, maxCount, compressPaddingCells)
+	words := guardtest.Allocate[uint64](t, (maxCount+63)/64, 0)
 	for round, kernel := range []*bool{new(bool), &hasCellKernels, &hasAVX2} {
 		supported := *kernel
 		t.Cleanup(func() { *kernel = supported })
@@ -87,8 +93,8 @@ func TestSelectionKeepsExactlyThePresentCells(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			var actual, expected segment.Column
 			for firstRow := 0; firstRow < 400; {
-				count, absentPercent := 1+random.IntN(200), random.IntN(120)-10
-				kinds, bits := make([]row.Kind, count, count+compressPaddingCells), make([]uint64, count, count+compressPaddingCells)
+				count, absentPercent := 1+random.IntN(maxCount), random.IntN(120)-10
+				kinds, bits := inputKinds[maxCount-count:], inputBits[maxCount-count:]
 				for i := range kinds {
 					kinds[i], bits[i] = kindAbsent, random.Uint64()
 					if random.IntN(100) >= absentPercent {
@@ -96,7 +102,8 @@ func TestSelectionKeepsExactlyThePresentCells(t *testing.T) {
 						setValue(&expected, firstRow+i, &row.Value{Kind: kinds[i], Bits: bits[i]})
 					}
 				}
-				var cells presentCells
+				cells := presentCells{values: codec.Column{Kinds: outputKinds[maxCount-count:], Bits: outputBits[maxCount-count:]}}
+				cells.rows = words[len(words)-(count+63)/64:]
 				cells.selectFrom(kinds, bits)
 				appendRows(&actual, &cells.values, cells.rows, firstRow, count)
 				firstRow += count

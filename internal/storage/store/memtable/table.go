@@ -17,7 +17,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
-	"github.com/juniper-grid/sensorlog/internal/sys/publish"
 )
 
 // The memory that a memtable spends per element, besides the commands' bytes.
@@ -137,7 +136,7 @@ func (t *Table) AddRows(rows []byte, names *catalog.Catalog, floor int64, isKept
 		link.MaxTimestamp = maxTimestamp
 		head.rowCount++
 		head.maxTimestamp = maxTimestamp
-		publish.Uint32(&head.newest, rowCount)
+		head.newest.Store(rowCount)
 		times = row.TimeRange{Min: min(times.Min, timestamp), Max: max(times.Max, timestamp)}
 	}
 	t.SizeBytes += int64(len(rows)) + CommandOverheadBytes + int64(rowCount-t.RowCount)*RowOverheadBytes
