@@ -51,7 +51,7 @@ func (b *Bucket) integrate(compute func(scale float64) float64) {
 
 func (b *Bucket) divideIntegral(seconds float64) float64 {
 	if b.IsIntegralScaled {
-		return b.Integral / seconds / rollup.OverflowScale
+		return rollup.Unscale(b.Integral / seconds)
 	}
 	return b.Integral / seconds
 }

@@ -23,7 +23,8 @@ func (e *Encoder) AppendLatestRow(readings *latest.Row) (err error) {
 	for start := 0; start < count && err == nil; {
 		end := count
 		rest := catalog.NameList("")
-		if len(names)+latestReadingBytes*(count-start)+len(readings.Values.Text) > targetBytes {
+		// A row that has been divided is not measured again as a whole.
+		if start > 0 || len(names)+latestReadingBytes*count+readings.Values.SumTextLengths(0, count) > targetBytes {
 			end = start
 			rest = names
 			for size := 0; end < count && size+len(names)-len(rest) < targetBytes; end++ {

@@ -59,6 +59,16 @@ func (c *Column) AppendRange(from *Column, start, end int) {
 	}
 }
 
+// SumTextLengths returns the total length of the strings at indexes [start, end). Equal strings may share their bytes, so this can exceed len(c.Text).
+func (c *Column) SumTextLengths(start, end int) (textBytes int) {
+	for index := start; index < end && len(c.Text) > 0; index++ {
+		if c.Kinds[index] == row.KindString {
+			textBytes += int(uint32(c.Bits[index]))
+		}
+	}
+	return textBytes
+}
+
 // AppendFloats appends row.Value.Float64 of every value to dst.
 func (c *Column) AppendFloats(dst []float64) []float64 {
 	dst, floats := extendSlice(dst, len(c.Kinds))

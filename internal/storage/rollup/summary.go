@@ -33,9 +33,19 @@ const OverflowScale = 0x1p-560
 // IsFinite reports whether number is neither infinite nor NaN.
 func IsFinite(number float64) bool { return number-number == 0 }
 
+// Unscale divides number by OverflowScale. A result that exceeds the greatest float64 by no more than the tolerance of sums
+// may owe that to rounding alone, and is that float.
+func Unscale(number float64) float64 {
+	const limit = math.MaxFloat64 * OverflowScale
+	if magnitude := math.Abs(number); magnitude > limit && magnitude <= limit*(1+1e-10) {
+		return math.Copysign(math.MaxFloat64, number)
+	}
+	return number / OverflowScale
+}
+
 func (s *Summary) unscale(number float64) float64 {
 	if s.IsScaled {
-		return number / OverflowScale
+		return Unscale(number)
 	}
 	return number
 }

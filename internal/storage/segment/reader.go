@@ -15,8 +15,6 @@ import (
 const (
 	// A merge reads ahead in up to 32 files, and all of that should stay in the processor's cache.
 	scanReadaheadBytes = 32 << 10
-	// maxBlockValues bounds the memory of a decoded block. It admits a row with every possible field.
-	maxBlockValues = 1 << 24
 	// maxKeptSharedRows bounds the memory of each of the thousands of readers that a query may have.
 	maxKeptSharedRows = 1024
 )
@@ -301,7 +299,6 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	if err := r.openLists(dst, block); err != nil {
 		return err
 	}
-	valueCount := 0
 	var last decodedPresence
 	for index, entry := range block.entries {
 		location := block.locateColumn(index)
@@ -312,10 +309,6 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 			if err := r.openPresence(dst, column, &last); err != nil {
 				return err
 			}
-		}
-		valueCount += column.Encoded.Count
-		if valueCount > maxBlockValues {
-			return r.file.ReportCorruption(fmt.Errorf("block has more than %d values", maxBlockValues))
 		}
 		if _, isKnown := codec.MeasureText(column.Encoded.data, column.Encoded.Count); isKnown {
 			continue

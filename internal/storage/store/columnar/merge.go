@@ -27,9 +27,9 @@ type BlockLoader interface {
 
 // mergeInput is the position of a Merger in one input.
 type mergeInput struct {
-	loader      BlockLoader
-	block       segment.Block
-	cellsPerRow float64
+	loader   BlockLoader
+	block    segment.Block
+	rowSizes rowSizes // Of block.
 	// lastTimestamp is that of the source's blocks before block, if any had a row.
 	lastTimestamp    int64
 	hasLastTimestamp bool
@@ -59,26 +59,14 @@ func (in *mergeInput) advance() (bool, error) {
 		if rowCount > 0 && in.hasLastTimestamp && in.block.Timestamps[0] <= in.lastTimestamp {
 			return false, in.loader.ReportCorruption(fmt.Errorf("a block starts at %d, and its predecessor ends at %d", in.block.Timestamps[0], in.lastTimestamp))
 		}
-		cellCount := 0
 		in.nextValues = in.nextValues[:0]
-		for i := range in.block.Columns {
-			cellCount += countCells(&in.block.Columns[i])
+		for range in.block.Columns {
 			in.nextValues = append(in.nextValues, 0)
 		}
 		in.nextRow = 0
-		in.cellsPerRow = float64(max(1, cellCount)) / float64(max(1, rowCount))
+		in.rowSizes.offsets = in.rowSizes.offsets[:0]
 	}
 	return true, nil
-}
-
-func countCells(column *segment.Column) int {
-	values, textBytes := &column.Values, column.Encoded.MeasureText()
-	for i := 0; i < values.Len() && len(values.Text) > 0; i++ {
-		if values.Kinds[i] == row.KindString {
-			textBytes += int(uint32(values.Bits[i]))
-		}
-	}
-	return column.Len() + textBytes/textBytesPerCell
 }
 
 // passList is the part of an input's timestamp list that belongs to a pass.
@@ -134,11 +122,11 @@ const minPrefetchedValues = 512
 // up to the end of an input block or of the output block, and then moves the values field by field. If one pass
 // makes a whole block, as is usual, only one field at a time is decoded, which keeps the values in the processor's cache.
 type Merger struct {
-	storage   []*mergeInput
-	inputs    []*mergeInput // Those with rows left, oldest first.
-	output    segment.Block
-	columns   columnMap
-	cellCount float64
+	storage     []*mergeInput
+	inputs      []*mergeInput // Those with rows left, oldest first.
+	output      segment.Block
+	columns     columnMap
+	outputBytes int // The size of the rows that output has taken, as measureBlock counts it.
 
 	pass     []*mergeInput // The inputs that have rows in the pass.
 	firstRow int           // The first output row of the pass.
@@ -199,7 +187,7 @@ func (m *Merger) WriteBlocks(ctx context.Context, writer *segment.Writer, loader
 	m.repeatableInputCount = 0
 	for blockCount := 0; ; blockCount++ {
 		m.output.Reset()
-		m.cellCount = 0
+		m.outputBytes = 0
 		if err := m.writeNextBlock(writer, maxRows); err != nil || len(m.output.Timestamps) == 0 {
 			return err
 		}
@@ -217,14 +205,14 @@ func (m *Merger) WriteBlocks(ctx context.Context, writer *segment.Writer, loader
 
 // hasSoleBlocks reports whether each input has one block with one timestamp list, and all their cells fit one output block.
 func (m *Merger) hasSoleBlocks() bool {
-	var cellCount float64
+	sizeBytes := 0
 	for _, input := range m.inputs {
 		if input.loader.CountBlocks() > 0 || input.block.CountLists() > 1 {
 			return false
 		}
-		cellCount += float64(input.cellsPerRow * float64(len(input.block.Timestamps)))
+		sizeBytes += measureBlock(&input.block)
 	}
-	return cellCount < maxBlockCells/2 // The margin covers the rounding in mergeTimestamps.
+	return sizeBytes < maxMergedBlockBytes
 }
 
 // repeatPass makes the previous source's only pass the current one, if each input has the same timestamps. That is usual
@@ -275,7 +263,7 @@ func (m *Merger) writeNextBlock(writer *segment.Writer, maxRows int) error {
 }
 
 func (m *Merger) isOutputFull(maxRows int) bool {
-	return len(m.output.Timestamps) == maxRows || m.cellCount >= maxBlockCells || isLongBlock(m.output.Timestamps)
+	return len(m.output.Timestamps) == maxRows || m.outputBytes >= maxMergedBlockBytes || isLongBlock(m.output.Timestamps)
 }
 
 func (in *mergeInput) hasRows() bool {
@@ -320,6 +308,9 @@ func (m *Merger) mergeTimestamps(horizon int64, maxRows int) {
 	heads := m.heads[:0]
 	for _, input := range m.inputs {
 		input.startRow = input.nextRow
+		if len(input.rowSizes.offsets) == 0 {
+			input.rowSizes.measureRows(&input.block)
+		}
 		if input.block.Timestamps[input.nextRow] <= horizon {
 			pending, heads = append(pending, input), append(heads, input.block.Timestamps[input.nextRow])
 		}
@@ -344,14 +335,15 @@ func (m *Merger) mergeTimestamps(horizon int64, maxRows int) {
 		if len(output) > 0 && output[len(output)-1] == timestamps[next] {
 			input.outputRows[next] = uint16(len(output) - 1)
 			next++
-		} else if len(output) == maxRows || m.cellCount >= maxBlockCells {
+		} else if len(output) == maxRows || m.outputBytes >= maxMergedBlockBytes {
 			break
 		}
-		room := min(maxRows-len(output), int(math.Ceil((maxBlockCells-m.cellCount)/input.cellsPerRow)))
-		for end := min(len(timestamps), next+room); next < end && timestamps[next] <= limit; next++ {
+		offsets := input.rowSizes.offsets
+		endOffset := offsets[input.nextRow] + maxMergedBlockBytes - m.outputBytes
+		for end := min(len(timestamps), next+maxRows-len(output)); next < end && timestamps[next] <= limit && offsets[next] < endOffset; next++ {
 			input.outputRows[next], output = uint16(len(output)), append(output, timestamps[next])
 		}
-		m.cellCount += float64(float64(next-input.nextRow) * input.cellsPerRow)
+		m.outputBytes += offsets[next] - offsets[input.nextRow]
 		input.nextRow = next
 		if next < len(timestamps) && timestamps[next] <= horizon {
 			heads[least] = timestamps[next]

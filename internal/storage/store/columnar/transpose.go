@@ -13,7 +13,8 @@ const (
 	maxBlockCells      = 256 << 10
 	maxBlockValueBytes = 768 << 10
 	// textBytesPerCell converts the length of strings to cells.
-	textBytesPerCell = 8
+	textBytesPerCell    = 8
+	maxMergedBlockBytes = maxBlockCells * textBytesPerCell
 )
 
 // A block of longBlockRows that spans longBlockSpan ends there. At such a low rate, a query that must recompute
