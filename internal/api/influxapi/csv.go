@@ -3,14 +3,11 @@ package influxapi
 import (
 	"strconv"
 	"strings"
+
+	"github.com/juniper-grid/sensorlog/internal/query/format"
 )
 
-func appendCSVText(dst []byte, text string) []byte {
-	if !strings.ContainsAny(text, "\",\r\n") && !strings.HasPrefix(text, " ") {
-		return append(dst, text...)
-	}
-	return append(append(append(dst, '"'), strings.ReplaceAll(text, `"`, `""`)...), '"')
-}
+func appendCSVText(dst []byte, text string) []byte { return format.AppendCSVText(dst, []byte(text)) }
 
 // beginCSVSeries writes a header before the first series of each result, and an empty line between results.
 func (w *Writer) beginCSVSeries(header *seriesHeader) {

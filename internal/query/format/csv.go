@@ -32,7 +32,7 @@ func newCSVWriter(destination *output, table Table) Writer {
 	w := &csvWriter{output: destination, table: table, labelValues: make([][]byte, len(table.LabelNames))}
 	w.nameColumn = slices.Index(table.LabelNames, row.FieldLabel)
 	for _, name := range table.LabelNames {
-		w.buffer = append(appendCSVText(w.buffer, []byte(table.nameLabelColumn(name))), ',')
+		w.buffer = append(AppendCSVText(w.buffer, []byte(table.nameLabelColumn(name))), ',')
 	}
 	w.buffer = append(w.buffer, table.namePositionColumn()...)
 	if len(table.Columns) == 0 {
@@ -58,7 +58,7 @@ func (w *csvWriter) beginSeries(series *query.Series) error {
 	w.ordinal = series.Ordinal
 	w.prefix = append(w.prefix[:0], w.cellsBeforeName...)
 	if w.nameColumn >= 0 {
-		w.prefix = append(appendCSVText(w.prefix, series.Name), ',')
+		w.prefix = append(AppendCSVText(w.prefix, series.Name), ',')
 	}
 	w.prefix = append(w.prefix, w.cellsAfterName...)
 	return nil
@@ -67,7 +67,7 @@ func (w *csvWriter) beginSeries(series *query.Series) error {
 // appendCSVCells appends each text before a comma.
 func appendCSVCells(dst []byte, texts [][]byte) []byte {
 	for _, text := range texts {
-		dst = append(appendCSVText(dst, text), ',')
+		dst = append(AppendCSVText(dst, text), ',')
 	}
 	return dst
 }
@@ -108,13 +108,13 @@ func (t *Table) appendCSVCell(dst []byte, columns []codec.Column, column, index 
 	case kind == KindMissing:
 		return dst
 	case kind == row.KindString:
-		return appendCSVText(dst, columns[column].Value(index).Text)
+		return AppendCSVText(dst, columns[column].Value(index).Text)
 	case !isNonFinite(kind, bits):
 		return appendNumber(dst, kind, bits)
 	case len(t.Columns) == 0 && isUnusualNaN(kind, bits):
 		return appendNaNBits(dst, bits)
 	default:
-		return appendCSVText(dst, appendNumber(nil, kind, bits)) // "+Inf" and "-Inf" would be formulas.
+		return AppendCSVText(dst, appendNumber(nil, kind, bits)) // "+Inf" and "-Inf" would be formulas.
 	}
 }
 
@@ -125,9 +125,9 @@ func isUnusualNaN(kind row.Kind, bits uint64) bool {
 
 func appendNaNBits(dst []byte, bits uint64) []byte { return fmt.Appendf(dst, "NaN(0x%016x)", bits) }
 
-// appendCSVText appends a text cell. Text that a spreadsheet might evaluate gets
+// AppendCSVText appends a text cell. Text that a spreadsheet might evaluate gets
 // a leading apostrophe, and so does text that starts with one, so UnguardText can undo it.
-func appendCSVText(dst, text []byte) []byte {
+func AppendCSVText(dst, text []byte) []byte {
 	// A semicolon or tab is quoted too, since it separates cells in some locales.
 	needsQuotes := bytes.ContainsAny(text, "\",;\t\r\n")
 	if needsQuotes {

@@ -36,6 +36,9 @@ type lineWriter struct {
 	key, prefix []byte // prefix is the measurement and tags of key.
 	fieldPrefix []byte // Precedes the name of each column.
 	lastComment string
+	// isQuoteAmbiguous means that the last string has a newline and a final equals sign. A parser takes its closing quote for an
+	// opening one, and its content for lines, unless the next quote opens a string too. See linesplit.IsOpeningQuote.
+	isQuoteAmbiguous bool
 }
 
 func newLineWriter(destination *output, table Table) Writer {
@@ -49,6 +52,10 @@ func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns
 		}
 	}
 	for index, timestamp := range timestamps {
+		if w.isQuoteAmbiguous && (bytes.IndexByte(w.prefix, '"') >= 0 || bytes.IndexByte(w.fieldPrefix, '"') >= 0) {
+			return fmt.Errorf("%w: line protocol cannot express the quote in %.64q %.64q after a string with a newline and a final =; use the format csv or parquet",
+				query.ErrInvalid, w.prefix, w.fieldPrefix)
+		}
 		line := w.buffer
 		separator := byte(' ')
 		line = append(line, w.prefix...)
@@ -64,7 +71,9 @@ func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns
 			}
 			switch line = append(line, '='); kind {
 			case row.KindString:
-				line = append(appendEscaped(append(line, '"'), columns[column].Value(index).Text, &stringEscapes), '"')
+				text := columns[column].Value(index).Text
+				line = append(appendEscaped(append(line, '"'), text, &stringEscapes), '"')
+				w.isQuoteAmbiguous = bytes.HasSuffix(text, []byte{'='}) && bytes.IndexByte(text, '\n') >= 0
 			case row.KindInt:
 				line = append(appendNumber(line, kind, bits), 'i')
 			case row.KindUint:
@@ -121,7 +130,7 @@ func (w *lineWriter) beginSeries(series *query.Series) error {
 		if err := cmp.Or(checkLineName(name, false), checkLineName(value, string(name) == row.MeasurementLabel)); err != nil {
 			return err
 		}
-		if string(name) != row.MeasurementLabel {
+		if string(name) != row.MeasurementLabel && len(value) > 0 { // A tag cannot be empty, but a state can.
 			w.prefix = appendEscaped(append(appendEscaped(append(w.prefix, ','), name, &nameEscapes), '='), value, &nameEscapes)
 		}
 	}

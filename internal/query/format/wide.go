@@ -89,7 +89,7 @@ func (w *wideWriter) beginSeries(series *query.Series) error {
 		growthBytes += entryOverheadBytes + len(w.source.key) + len(w.source.cells)
 	}
 	if w.field = w.fieldsByName[string(series.Name)]; w.field == nil {
-		w.field = &wideField{name: string(series.Name), cell: string(appendCSVText(nil, series.Name))}
+		w.field = &wideField{name: string(series.Name), cell: string(AppendCSVText(nil, series.Name))}
 		w.fields, w.fieldsByName[w.field.name] = append(w.fields, w.field), w.field
 		growthBytes += (entryOverheadBytes + 2*len(series.Name)) * (1 + len(w.table.Columns))
 	}

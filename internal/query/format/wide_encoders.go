@@ -32,7 +32,7 @@ func newWideCSVEncoder(w *wideWriter) (wideEncoder, error) {
 		names = append(names, WideTypesColumn)
 	}
 	for _, name := range names {
-		w.buffer = append(appendCSVText(w.buffer, []byte(name)), ',')
+		w.buffer = append(AppendCSVText(w.buffer, []byte(name)), ',')
 	}
 	w.buffer[len(w.buffer)-1] = '\n'
 	return &wideCSVEncoder{wideWriter: w}, nil
