@@ -10,8 +10,10 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/api/httpapi"
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
@@ -49,6 +51,18 @@ func (r deletionReply) describeResult() string {
 		r.SeriesCount, r.NumericReadingCount)
 }
 
+// describeDeletedRange states the parameters start and end in UTC. It leaves a relative edge as it is, since the node's clock resolves that.
+func describeDeletedRange(form url.Values) string {
+	describeEdge := func(name, unbounded string) string {
+		text := form.Get(name)
+		if instant, isValid := httpapi.ParseTime(text, time.Time{}); isValid && !strings.HasPrefix(text, "now") {
+			return instant.UTC().Format(time.RFC3339Nano)
+		}
+		return cmp.Or(text, unbounded)
+	}
+	return fmt.Sprintf("Range: from %s to %s.", describeEdge("start", "the earliest reading"), describeEdge("end", "the latest reading"))
+}
+
 func (c *deleteCommand) Run(ctx context.Context) error {
 	form := buildRemovalForm(c.Confirm, map[string]*string{"start": c.Start, "end": c.End})
 	form["match[]"] = c.Selectors
@@ -67,6 +81,7 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		result, err := c.confirmDeletion(ctx, form)
 		if err == nil {
 			fmt.Println(result.describeResult())
+			fmt.Println(describeDeletedRange(form))
 		}
 		return err
 	}
@@ -85,6 +100,7 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	if otherCount := preview.SeriesCount - len(preview.Examples); otherCount > 0 {
 		fmt.Printf("  and %d more\n", otherCount)
 	}
+	fmt.Println(describeDeletedRange(form))
 	return errNotConfirmed
 }
 

@@ -5,15 +5,21 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/api/httpapi"
 )
 
 // localLayouts are the spellings of --start and --end that have no offset.
 var localLayouts = []string{time.DateOnly, "2006-01-02 15:04", time.DateTime}
 
 // resolveLocalBounds gives the zone of location to each of the parameters start and end that has none.
+// It refuses a number that may be a date.
 // It reports whether there was one. The server parses all other spellings.
 func resolveLocalBounds(form url.Values, location *time.Location) (isResolved bool, err error) {
 	for _, name := range []string{"start", "end"} {
+		if err := httpapi.RefuseCompactDate("--"+name, form.Get(name), time.Now()); err != nil {
+			return false, err
+		}
 		text := strings.Replace(form.Get(name), "T", " ", 1)
 		for _, layout := range localLayouts {
 			wall, err := time.Parse(layout, text)

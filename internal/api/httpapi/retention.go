@@ -132,6 +132,12 @@ func (p *readParameters) parseDeletion() (deletion retention.Deletion, nonce *re
 		if edge, isGiven := p.parseTime(name); isGiven && !time.Unix(0, edge.UnixNano()).Equal(edge) {
 			p.fail("%s %.50q is outside the years 1678 to 2262; a number means Unix seconds, and an omitted edge is unbounded", name, p.get(name))
 		}
+		// Programs may use small timestamps, and do not send a date without its day.
+		if text := p.get(name); len(text) >= len("20060102") {
+			if err := RefuseCompactDate(name, text, p.now); err != nil {
+				p.fail("%v", err)
+			}
+		}
 	}
 	if p.form.Has("nonce") {
 		var err error
