@@ -23,3 +23,14 @@ func TestShardEpochsNeedEveryLeaderOfTheSameCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestKeepVariableOfBackupIsNoSelector(t *testing.T) {
+	t.Setenv("SENSORLOG_KEEP", "7")
+	parsed, err := newParser().Parse([]string{"retention", "set"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if selectors := parsed.Selected().Target.Interface().(retentionSetCommand).Keep; len(selectors) > 0 {
+		t.Errorf("retention set has the selectors %q, expected none", selectors)
+	}
+}

@@ -33,7 +33,7 @@ type retentionSetCommand struct {
 	Readings   *string  `placeholder:"PERIOD" help:"How long readings are kept: forever, or a period such as 90d or 2y (default: unchanged)."`
 	Rollups    *string  `placeholder:"PERIOD" help:"How long their 10-minute summaries are kept; at least as long as readings (default: unchanged)."`
 	Directions []string `sep:"none" placeholder:"SELECTOR" help:"Series of angles, besides those named like a direction, whose circular means must outlast their readings. Repeat it for several; none clears the list (default: unchanged)."`
-	Keep       []string `sep:"none" placeholder:"SELECTOR" help:"Series whose readings are kept as long as rollups, such as event logs. Repeat it for several. The selectors replace the earlier ones, and none clears the list (default: unchanged)."`
+	Keep       []string `env:"SENSORLOG_RETENTION_KEEP" sep:"none" placeholder:"SELECTOR" help:"Series whose readings are kept as long as rollups, such as event logs. Repeat it for several. The selectors replace the earlier ones, and none clears the list (default: unchanged)."`
 	Confirm    bool     `env:"-" help:"Proceed even if data expires at once. Without it, the command only shows such a change."`
 }
 
