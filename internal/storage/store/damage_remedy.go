@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
 )
 
@@ -83,6 +84,11 @@ func (d DamageDeletion) formatCommand() string {
 		command += " --end " + time.Unix(0, d.Times.Max+1).UTC().Format(time.RFC3339Nano)
 	}
 	return command
+}
+
+// describeDamage returns the ErrCorruption of a file that is marked as damaged.
+func (s *Store) describeDamage(stored *manifest.StoredFile) error {
+	return s.addDamageRemedy(fmt.Errorf("file %s: %w: it awaits a repair from another replica; see sensorlog status", stored.Path(), ErrCorruption))
 }
 
 // addDamageRemedy appends the commands of FindDamageDeletions to an ErrCorruption.

@@ -62,15 +62,8 @@ func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
 
 // ComputeDigest is Digest, and raises progressCount as it reads.
 func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint64) (Digest, error) {
-	if damage, err := s.store.versions.ReportMissingFiles(s.state.Version); damage != nil || err != nil {
-		return Digest{}, cmp.Or(damage, err)
-	}
-	for _, stored := range s.state.Version.Segments { // The reads below may find an object's chunks in the cache.
-		if stored.IsStub() {
-			if err := stored.VerifyObject(ctx, 0, stored.DataBytes(), func() { progressCount.Add(1) }); err != nil {
-				return Digest{}, err
-			}
-		}
+	if err := s.checkFiles(ctx, func() { progressCount.Add(1) }); err != nil {
+		return Digest{}, err
 	}
 	var digest Digest
 	var selection catalog.Selection
@@ -103,6 +96,31 @@ func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint
 		}
 	}
 	return digest, nil
+}
+
+// checkFiles returns an error if a file or an object of the snapshot is missing or damaged. Reading the series would not show that,
+// because it finds blocks in the caches, and needs neither the batch IDs nor most rollups.
+func (s *Snapshot) checkFiles(ctx context.Context, onProgress func()) error {
+	pinned := s.state.Version
+	if damage, err := s.store.versions.ReportMissingFiles(pinned); damage != nil || err != nil {
+		return cmp.Or(damage, err)
+	}
+	if err := s.store.verifyVersion(ctx, pinned, onProgress); err != nil {
+		return err
+	}
+	for _, stored := range pinned.Files {
+		if stored.Damaged() {
+			return s.store.describeDamage(stored)
+		}
+	}
+	for _, stored := range pinned.Segments {
+		if stored.IsStub() {
+			if err := stored.VerifyObject(ctx, 0, stored.DataBytes(), onProgress); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func hashReading(seriesHash uint64, timestamp int64, value row.Value) uint64 {

@@ -86,14 +86,20 @@ func (s *Store) Scrub(maxBytes int64) error {
 func (s *Store) VerifyFiles(ctx context.Context) error {
 	snapshot := s.pinDurable()
 	defer snapshot.Release()
+	return s.verifyVersion(ctx, snapshot.state.Version, func() {})
+}
+
+// verifyVersion reads each file of pinned past all caches, marks the damaged ones, and calls onProgress after each read.
+func (s *Store) verifyVersion(ctx context.Context, pinned *manifest.Version, onProgress func()) error {
 	buffer := make([]byte, scrubReadBytes)
-	for _, stored := range snapshot.state.Version.Files {
+	for _, stored := range pinned.Files {
 		for offset := int64(0); offset < stored.Size && !stored.Damaged(); {
 			size, err := s.versions.VerifyRange(stored, buffer, offset)
 			if err = errors.Join(err, ctx.Err()); err != nil {
 				return err
 			}
 			offset += int64(size)
+			onProgress()
 		}
 	}
 	return nil

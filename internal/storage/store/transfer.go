@@ -189,7 +189,7 @@ func (p *PinnedSegment) CheckDamage() error {
 		return p.stored.ObjectFault()
 	}
 	if p.file.Damaged() {
-		return p.store.addDamageRemedy(fmt.Errorf("file %s: %w: it awaits a repair from another replica; see sensorlog status", p.stored.Path(), ErrCorruption))
+		return p.store.describeDamage(p.stored)
 	}
 	return nil
 }
