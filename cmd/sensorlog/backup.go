@@ -71,6 +71,9 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("no backup was added: the cluster's format version is below %d, so use the sensorlog command of the cluster's release",
 			topology.MinimumFormat)
 	}
+	if slices.ContainsFunc(status.Nodes, func(node clusterstatus.NodeStatus) bool { return node.HasLostObjects }) {
+		c.Recheck = true // The node that has found the damage may not be the shard's leader.
+	}
 	var result backup.Result
 	return runLocked(directory, func(directory backup.Directory) error {
 		if result.Manifest == nil { // Otherwise only the pruning is repeated.
@@ -82,7 +85,7 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		if c.Keep == nil {
 			return nil
 		}
-		removedNames, err := directory.Prune(*c.Keep)
+		removedNames, err := directory.Prune(result.Manifest, *c.Keep)
 		if len(removedNames) > 0 {
 			fmt.Println("Removed", formatList(removedNames))
 		}
@@ -96,7 +99,7 @@ func (c *backupCreateCommand) encodeUpload(bucket *s3.FS) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	encoded, err := json.Marshal(backup.Upload{Bucket: config, TrustsPresentFiles: !c.Recheck})
+	encoded, err := json.Marshal(backup.Upload{Bucket: config, TrustsPresentFiles: !c.Recheck && c.Keep == nil})
 	return string(encoded), err
 }
 
@@ -105,19 +108,22 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	return directory.Create(ctx, backup.Options{
 		ClusterID: status.ClusterID, ShardCount: len(status.ListActiveShards()), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
-		RequiresTokens: status.RequiresTokens, Format: status.FormatVersion,
+		RequiresTokens: status.RequiresTokens, Format: status.FormatVersion, PrecedesPrune: c.Keep != nil,
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
 		HasCompleteOmissions: status.HasCompleteOmissions, AddedShardCount: status.AddedShardCount - status.PendingShardCount,
 		RebuildDirectory: func(ctx context.Context) error {
 			return c.callAdmin(ctx, http.MethodPost, "/api/v1/directory/rebuild", directoryTimeout, new(json.RawMessage))
 		},
 		FetchShardEpochs: func(ctx context.Context) ([]uint32, error) {
-			c.URL = slices.Concat(c.URL[1:], c.URL[:1]) // A retry passes over a node that is cut off.
-			current, err := c.fetchStatus(ctx)
+			current, err := c.fetchNextStatus(ctx)
 			if err != nil {
 				return nil, err
 			}
 			return listShardEpochs(current, status.ClusterID)
+		},
+		FetchClusterState: func(ctx context.Context) (topology.FormatVersion, bool, error) {
+			current, err := c.fetchNextStatus(ctx)
+			return current.FormatVersion, current.RequiresTokens, err
 		},
 		OpenStream: func(ctx context.Context, shard topology.ShardID, present []backup.Hash, attempt int) (io.ReadCloser, error) {
 			form := url.Values{"cluster_id": {status.ClusterID}, "present": {strings.Trim(fmt.Sprint(present), "[]")}}
@@ -135,6 +141,12 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 			return c.requestShard(ctx, shard, attempt, form)
 		},
 	})
+}
+
+// fetchNextStatus starts at another URL in each call, so that a retry passes over a node that is cut off.
+func (c *backupCreateCommand) fetchNextStatus(ctx context.Context) (clusterstatus.Status, error) {
+	c.URL = slices.Concat(c.URL[1:], c.URL[:1])
+	return c.fetchStatus(ctx)
 }
 
 // requestShard rotates the URLs, which spreads the load, and passes over a node that has stalled.

@@ -183,7 +183,7 @@ func TestPowerLossDuringBackupAndPruneLeavesOnlyCompleteBackups(t *testing.T) {
 			fileSystem := base.Clone()
 			failFrom(fileSystem, operationCount)
 			result, createErr := newDirectory(fileSystem).Create(t.Context(), engine.buildOptions(nil))
-			_, pruneErr := newDirectory(fileSystem).Prune(1)
+			pruneErr := pruneToNewest(newDirectory(fileSystem))
 			isComplete = createErr == nil && pruneErr == nil
 			directory := newDirectory(fileSystem.Crash(rand.New(rand.NewPCG(seed, uint64(operationCount)))))
 			names, err := directory.ListNames()
@@ -199,7 +199,7 @@ func TestPowerLossDuringBackupAndPruneLeavesOnlyCompleteBackups(t *testing.T) {
 			}
 			last, err := directory.Create(t.Context(), engine.buildOptions(nil))
 			requireNoError(t, err)
-			_, err = directory.Prune(1)
+			_, err = directory.Prune(last.Manifest, 1)
 			requireNoError(t, errors.Join(err, directory.Verify(t.Context(), last.Manifest)))
 			if present, _ := directory.listSegments(0, nil); len(present) != 2 {
 				t.Fatalf("after %d operations: %d segments remain, expected 2", operationCount, len(present))

@@ -186,12 +186,16 @@ func TestEachFileIsDownloadedAtMostOnce(t *testing.T) {
 	options := engine.buildOptions(nil)
 	options.TrustsPresentFiles = true
 	var result Result
+	var manifestBytes int64 // Of the previous backup, which tells the files that need no verification.
 	for range 2 {
 		var err error
 		result, err = directory.Create(t.Context(), options)
-		if count := mock.takeDownloadedBytes(); err != nil || count > 100 {
+		if count := mock.takeDownloadedBytes() - manifestBytes; err != nil || count > 100 {
 			t.Fatalf("a backup without a recheck downloaded %d bytes with error %v, expected one byte per file", count, err)
 		}
+		encoded, err := result.Manifest.encode()
+		requireNoError(t, err)
+		manifestBytes = int64(len(encoded))
 	}
 	requireRestore(t, directory, "", memfs.New(), computeDigest(t, engine.store))
 	if count, sizeBytes := mock.takeDownloadedBytes(), result.Manifest.SizeBytes(); count > sizeBytes*11/10 {

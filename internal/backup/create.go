@@ -41,12 +41,17 @@ type Options struct {
 	HasCompleteOmissions bool
 	AddedShardCount      int
 	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
+	// With IsUploadedByNodes, present has only the files that need no verification.
 	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
 	// IsUploadedByNodes says that OpenStream passes an Upload, so the files do not pass through this process.
 	IsUploadedByNodes bool
-	// TrustsPresentFiles only probes the files of earlier backups that the new one shares, instead of verifying their hashes.
+	// TrustsPresentFiles only probes the files of listTrustedFiles, instead of verifying their hashes.
 	TrustsPresentFiles bool
-	RetryDelay         time.Duration
+	// PrecedesPrune says that Prune may remove the cluster's earlier backups in favor of this one.
+	PrecedesPrune bool
+	RetryDelay    time.Duration
+	// FetchClusterState, unless nil, returns the present values of Format and RequiresTokens.
+	FetchClusterState func(ctx context.Context) (format topology.FormatVersion, requiresTokens bool, err error)
 	// RebuildDirectory returns once a rebuild of the cluster's directory has ended.
 	RebuildDirectory func(ctx context.Context) error
 	// FetchShardEpochs returns the present count of forced recoveries of each shard, as its leader's term states it.
@@ -89,6 +94,9 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	if err == nil && options.IsUploadedByNodes { // The leader of an earlier release does not probe its files.
 		err = d.probeSegments(ctx, manifest)
 	}
+	if err == nil {
+		err = options.recordClusterState(ctx, manifest)
+	}
 	if err != nil {
 		return Result{}, cmp.Or(context.Cause(ctx), err)
 	}
@@ -99,6 +107,34 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 		return Result{}, err
 	}
 	return Result{manifest, copiedBytes}, nil
+}
+
+// recordClusterState updates manifest after the last copy, whose files may be in a format that the cluster did not have at the start.
+func (o Options) recordClusterState(ctx context.Context, manifest *Manifest) error {
+	if o.FetchClusterState == nil {
+		return nil
+	}
+	return o.retryRequest(ctx, func() error {
+		format, requiresTokens, err := o.FetchClusterState(ctx)
+		if err == nil {
+			manifest.Version, manifest.RequiresTokens = max(manifest.Version, selectVersion(format)), manifest.RequiresTokens || requiresTokens
+		}
+		return err
+	})
+}
+
+// retryRequest calls request until it succeeds, at most maxAttemptCount times.
+func (o Options) retryRequest(ctx context.Context, request func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		if err := request(); err == nil || attemptCount == maxAttemptCount {
+			return err
+		}
+		select {
+		case <-time.After(o.RetryDelay):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 func (d Directory) publishManifest(ctx context.Context, manifest *Manifest) error {
@@ -125,11 +161,12 @@ func (d Directory) publishManifest(ctx context.Context, manifest *Manifest) erro
 
 // copyAllShards fills manifest.Shards, and extends it until it has every shard that any of them has logged.
 func (d Directory) copyAllShards(ctx context.Context, options Options, manifest *Manifest) (totalBytes int64, err error) {
+	trusted := d.listTrustedFiles(options)
 	for {
 		if err := d.syncEachShard(ctx, len(manifest.Shards), d.prepareDirectory); err != nil {
 			return 0, err
 		}
-		copiedBytes, err := d.copyShards(ctx, options, manifest.Shards)
+		copiedBytes, err := d.copyShards(ctx, options, manifest.Shards, trusted)
 		totalBytes += copiedBytes
 		loggedCount := slices.MaxFunc(manifest.Shards, func(first, second Shard) int { return first.ShardCount - second.ShardCount }).ShardCount
 		if err != nil || loggedCount <= len(manifest.Shards) {
@@ -142,14 +179,19 @@ func (d Directory) copyAllShards(ctx context.Context, options Options, manifest 
 }
 
 // copyShards fills shards with copies that agree on the last rebuild of the directory, unless areDestinationsKept. A rebuild between
-// two shards' copies may have moved a turbine, which both would then hold. A further round copies only the files that are new.
-func (d Directory) copyShards(ctx context.Context, options Options, shards []Shard) (int64, error) {
+// two shards' copies may have moved a turbine, which both would then hold. A further round copies only the files that are new,
+// and verifies none again.
+//
+// The copies also agree on the kept series, unless a further round shows that the shards themselves differ. A restore applies
+// only the newest selectors and floors, so an earlier copy would miss what the changes in between have expired.
+func (d Directory) copyShards(ctx context.Context, options Options, shards []Shard, trusted trustedFiles) (int64, error) {
 	var copiedBytes atomic.Int64
-	var rebuildErr error
+	var rebuildErr, disagreement error
+	var previousKeepVersions []uint64
 	for round := range maxRoundCount {
 		syncs, roundCtx := newSyncGroup(ctx)
 		err := d.forEachShard(roundCtx, len(shards), func(ctx context.Context, shard topology.ShardID) (err error) {
-			receiver := &shardReceiver{Directory: d, options: options, shard: shard, syncs: syncs}
+			receiver := &shardReceiver{Directory: d, options: options, shard: shard, syncs: syncs, trusted: trusted[shard]}
 			shards[shard], err = receiver.receiveShard(ctx)
 			copiedBytes.Add(receiver.copiedBytes)
 			if err == nil && round == 0 {
@@ -158,13 +200,26 @@ func (d Directory) copyShards(ctx context.Context, options Options, shards []Sha
 			return err
 		})
 		err = cmp.Or(syncs.Wait(), err) // A failed sync cancels the copies.
-		if err != nil || !slices.ContainsFunc(shards, func(shard Shard) bool { return shard.LacksRebuild || shard.DirectoryEpoch != shards[0].DirectoryEpoch }) {
+		var keepVersions []uint64
+		if err == nil && len(shards) > 1 {
+			keepVersions, err = d.readKeepVersions(ctx, shards)
+		}
+		if err != nil {
 			return copiedBytes.Load(), err
 		}
-		if options.areDestinationsKept(ctx, shards) {
+		hasEqualEpochs := !slices.ContainsFunc(shards, func(shard Shard) bool { return shard.LacksRebuild || shard.DirectoryEpoch != shards[0].DirectoryEpoch })
+		needsRebuild := !hasEqualEpochs && !options.areDestinationsKept(ctx, shards)
+		switch {
+		case needsRebuild:
+			disagreement = errors.New("the shards are in different directory epochs; repeat the backup once sensorlog directory rebuild has finished")
+		case slices.Equal(keepVersions, previousKeepVersions) || slices.Min(keepVersions) == slices.Max(keepVersions):
 			return copiedBytes.Load(), nil
+		default:
+			disagreement = errors.New("the kept series have changed during each copy of the shards; repeat the backup")
 		}
-		if round%2 == 1 { // A running rebuild has had its time. Only a new one repairs a shard that has lost the last.
+		previousKeepVersions = keepVersions
+		trusted.addShards(shards)
+		if needsRebuild && round%2 == 1 { // A running rebuild has had its time. Only a new one repairs a shard that has lost the last.
 			rebuildErr = options.RebuildDirectory(ctx)
 			continue
 		}
@@ -174,7 +229,7 @@ func (d Directory) copyShards(ctx context.Context, options Options, shards []Sha
 			return 0, ctx.Err()
 		}
 	}
-	return 0, errors.Join(errors.New("the shards are in different directory epochs; repeat the backup once sensorlog directory rebuild has finished"), rebuildErr)
+	return 0, errors.Join(disagreement, rebuildErr)
 }
 
 // areDestinationsKept reports whether every rebuild so far has kept the shard and the generation of each turbine that shards hold.
@@ -183,28 +238,33 @@ func (o Options) areDestinationsKept(ctx context.Context, shards []Shard) bool {
 	if slices.ContainsFunc(shards, func(shard Shard) bool { return shard.KeptShardEpoch == nil }) {
 		return false
 	}
-	for range maxAttemptCount {
-		if epochs, err := o.FetchShardEpochs(ctx); err == nil {
-			return slices.EqualFunc(shards, epochs[:min(len(epochs), len(shards))], func(shard Shard, epoch uint32) bool { return *shard.KeptShardEpoch == epoch })
-		}
-		select {
-		case <-time.After(o.RetryDelay):
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return false
+	var epochs []uint32
+	err := o.retryRequest(ctx, func() (err error) {
+		epochs, err = o.FetchShardEpochs(ctx)
+		return err
+	})
+	return err == nil && slices.EqualFunc(shards, epochs[:min(len(epochs), len(shards))], func(shard Shard, epoch uint32) bool { return *shard.KeptShardEpoch == epoch })
 }
 
-func (d Directory) writeManifest(ctx context.Context, path string, encoded []byte) error {
+// writeManifest stores any small file. It probes an upload, because a gateway may answer that with status 200 and a page of its own.
+func (d Directory) writeManifest(ctx context.Context, path string, encoded []byte) (err error) {
 	bucket, isBucket := d.FS.(*s3.FS)
 	if !isBucket {
 		return vfs.WriteFileAtomically(d.FS, path, encoded)
 	}
-	return bucket.Upload(ctx, path, int64(len(encoded)), func(dst io.Writer) error {
-		_, err := dst.Write(encoded)
-		return err
-	})
+	for range maxAttemptCount {
+		err = bucket.Upload(ctx, path, int64(len(encoded)), func(dst io.Writer) error {
+			_, err := dst.Write(encoded)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if err = d.probeFile(path, int64(len(encoded))); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("reading back an upload that the server has confirmed: %w", err)
 }
 
 // shardReceiver copies one shard.
@@ -215,12 +275,16 @@ type shardReceiver struct {
 	syncs   syncGroup // Unused for a bucket.
 	// present holds the files on disk that are not known to be damaged; intact those whose hash was checked.
 	present, intact map[Hash]bool
-	announced       announcedFiles
-	copiedBytes     int64
+	// trusted holds the present files that are only probed.
+	trusted     map[Hash]bool
+	announced   announcedFiles
+	copiedBytes int64
 }
 
 func (r *shardReceiver) receiveShard(ctx context.Context) (_ Shard, err error) {
-	if !r.options.IsUploadedByNodes {
+	if r.options.IsUploadedByNodes {
+		r.present = r.trusted
+	} else {
 		r.announced, err = r.readAnnouncedFiles()
 		if err == nil {
 			r.present, err = r.listSegments(r.shard, r.announced)
@@ -329,7 +393,7 @@ func (r *shardReceiver) checkPresentFiles(ctx context.Context, listing Shard) (d
 			continue
 		}
 		err := r.probeSegment(r.shard, listed)
-		if err == nil && !r.options.TrustsPresentFiles {
+		if err == nil && !r.trusted[listed.Hash] {
 			err = r.readSegment(ctx, r.shard, listed, io.Discard)
 		}
 		if err == nil {

@@ -89,15 +89,21 @@ func (d Directory) forEachShard(ctx context.Context, shardCount int, visit func(
 	return group.Wait()
 }
 
-// ListNames returns the names of the complete backups, oldest first.
-func (d Directory) ListNames() ([]string, error) {
+// listManifestNames is ListNames in any order, and with the manifests that an operator has renamed to lack a sequence number.
+func (d Directory) listManifestNames() (names []string, err error) {
 	fileNames, err := d.FS.List(d.Path)
-	var names []string
 	for _, fileName := range fileNames {
-		if name, found := strings.CutSuffix(fileName, manifestSuffix); found && parseSequence(name) > 0 {
+		if name, found := strings.CutSuffix(fileName, manifestSuffix); found {
 			names = append(names, name)
 		}
 	}
+	return names, err
+}
+
+// ListNames returns the names of the complete backups, oldest first.
+func (d Directory) ListNames() ([]string, error) {
+	names, err := d.listManifestNames()
+	names = slices.DeleteFunc(names, func(name string) bool { return parseSequence(name) <= 0 })
 	slices.SortStableFunc(names, func(left, right string) int { return parseSequence(left) - parseSequence(right) })
 	return names, err
 }
@@ -179,18 +185,21 @@ func (d Directory) probeSegments(ctx context.Context, manifest *Manifest) error 
 	})
 }
 
-// probeSegment returns an error unless a segment's file has the listed size, and can be read now and later. It reads the last byte,
-// because a listing does not show every archive tier, nor a missing permission or encryption key.
 func (d Directory) probeSegment(shard topology.ShardID, listed Segment) error {
-	path := d.locateSegment(shard, listed)
+	return d.probeFile(d.locateSegment(shard, listed), listed.SizeBytes)
+}
+
+// probeFile returns an error unless the file at path has expectedBytes, and can be read now and later. It reads the last byte,
+// because a listing does not show every archive tier, nor a missing permission or encryption key.
+func (d Directory) probeFile(path string, expectedBytes int64) error {
 	file, err := d.FS.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	sizeBytes, err := file.Size()
-	if err == nil && sizeBytes != listed.SizeBytes {
-		err = fmt.Errorf("%w: the file has %d bytes, expected %d", store.ErrCorruption, sizeBytes, listed.SizeBytes)
+	if err == nil && sizeBytes != expectedBytes {
+		err = fmt.Errorf("%w: the file has %d bytes, expected %d", store.ErrCorruption, sizeBytes, expectedBytes)
 	}
 	if err == nil {
 		_, err = io.ReadFull(io.NewSectionReader(file, sizeBytes-1, 1), make([]byte, 1))

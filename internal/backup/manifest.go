@@ -23,10 +23,14 @@ import (
 const (
 	manifestVersion        = 3
 	format6ManifestVersion = 4 // The cluster was at topology.Format6.
+	format7ManifestVersion = 5 // The cluster was at topology.Format7.
 )
 
 func selectVersion(format topology.FormatVersion) int {
-	if format >= topology.Format6 {
+	switch {
+	case format >= topology.Format7:
+		return format7ManifestVersion
+	case format >= topology.Format6:
 		return format6ManifestVersion
 	}
 	return manifestVersion
@@ -181,9 +185,9 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	if err := json.Unmarshal(document, m); err != nil {
 		return nil, err
 	}
-	if m.Version != selectLegacyVersion(m.LocalityKey) && m.Version != manifestVersion && m.Version != format6ManifestVersion || len(m.Shards) == 0 {
-		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d, %d or %d",
-			m.Version, len(m.Shards), selectLegacyVersion(m.LocalityKey), manifestVersion, format6ManifestVersion)
+	if m.Version != selectLegacyVersion(m.LocalityKey) && (m.Version < manifestVersion || m.Version > format7ManifestVersion) || len(m.Shards) == 0 {
+		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d, or %d to %d",
+			m.Version, len(m.Shards), selectLegacyVersion(m.LocalityKey), manifestVersion, format7ManifestVersion)
 	}
 	if m.AddedShardCount < 0 || m.AddedShardCount >= len(m.Shards) {
 		return nil, fmt.Errorf("the manifest has %d shards, of which %d are added", len(m.Shards), m.AddedShardCount)

@@ -13,12 +13,13 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
-// Prune removes all but the newest keepCount backups of the cluster that made the newest one, except those that
-// a restore has pinned. It then removes the segments that no backup lists, provided that it can read every manifest.
-func (d Directory) Prune(keepCount int) (removedNames []string, err error) {
-	expiredNames, err := d.listExpiredNames(keepCount)
+// Prune keeps created and the newest keepCount - 1 earlier backups of its cluster, and removes the older ones, except those that
+// a restore has pinned. It then removes the segments that no backup lists. It removes nothing unless it can read every manifest.
+// created must come from a Create with Options.PrecedesPrune.
+func (d Directory) Prune(created *Manifest, keepCount int) (removedNames []string, err error) {
+	expiredNames, err := d.listExpiredNames(created, keepCount)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("no backup was removed: %w", err)
 	}
 	for _, name := range expiredNames {
 		isRemoved, err := d.removeManifest(name)
@@ -36,29 +37,29 @@ func (d Directory) Prune(keepCount int) (removedNames []string, err error) {
 	return removedNames, d.removeUnusedSegments()
 }
 
-// listExpiredNames returns the backups that Prune may remove, oldest first. A damaged manifest of any cluster is as old as its name,
-// except in a bucket, where a proxy may have answered with another document.
-func (d Directory) listExpiredNames(keepCount int) (expiredNames []string, err error) {
+// listExpiredNames returns the backups that Prune may remove, oldest first. It fails unless created is still stored with all of its
+// files, because the lock may have expired since.
+func (d Directory) listExpiredNames(created *Manifest, keepCount int) (expiredNames []string, err error) {
 	names, err := d.ListNames()
 	if err != nil {
 		return nil, err
 	}
-	var clusterID string
-	keptCount := 0
-	for _, name := range slices.Backward(names) {
+	isCreatedFound := false
+	for _, name := range names {
 		manifest, err := d.readNamedManifest(name)
 		switch {
-		case keptCount == keepCount && (errors.Is(err, store.ErrCorruption) && !d.isRemote() || err == nil && manifest.ClusterID == clusterID):
-			expiredNames = append(expiredNames, name)
 		case err != nil:
-			return nil, err
-		case keptCount == 0 || manifest.ClusterID == clusterID:
-			clusterID = manifest.ClusterID
-			keptCount++
+			return nil, fmt.Errorf("%w; if that repeats, replace %s with an intact copy, or delete it to give up that backup", err, name+manifestSuffix)
+		case name == created.Name:
+			isCreatedFound = manifest.Checksum == created.Checksum
+		case !isCreatedFound && manifest.ClusterID == created.ClusterID:
+			expiredNames = append(expiredNames, name)
 		}
 	}
-	slices.Reverse(expiredNames)
-	return expiredNames, nil
+	if !isCreatedFound {
+		return nil, fmt.Errorf("%s lacks the new backup %s", d, created.Name)
+	}
+	return expiredNames[:max(0, len(expiredNames)-(keepCount-1))], d.confirmFiles(created)
 }
 
 // removeManifest removes a backup unless it is pinned.
@@ -148,12 +149,15 @@ func (d Directory) selectUnusedFiles(files []segmentFile) ([]segmentFile, error)
 	if err != nil {
 		return nil, err
 	}
-	names, err := d.ListNames()
+	names, err := d.listManifestNames()
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range names {
 		manifest, err := d.readNamedManifest(name)
+		if errors.Is(err, store.ErrCorruption) && parseSequence(name) <= 0 {
+			continue // Neither its name nor its contents are those of a manifest.
+		}
 		if err != nil {
 			return nil, fmt.Errorf("no segment was removed: %w", err)
 		}

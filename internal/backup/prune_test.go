@@ -109,10 +109,18 @@ func requireBackups(t *testing.T, directory Directory, expected ...*Manifest) {
 	}
 }
 
+// pruneToNewest keeps only the newest backup of its cluster.
+func pruneToNewest(directory Directory) error {
+	newest, err := directory.ReadManifest("")
+	if err == nil {
+		_, err = directory.Prune(newest, 1)
+	}
+	return err
+}
+
 func pruneToOne(t *testing.T, directory Directory) {
 	t.Helper()
-	_, err := directory.Prune(1)
-	requireNoError(t, err)
+	requireNoError(t, pruneToNewest(directory))
 }
 
 func TestPruneKeepsTheBackupsOfOtherClusters(t *testing.T) {
@@ -229,7 +237,7 @@ func TestDelayedManifestKeepsItsFiles(t *testing.T) {
 					_, err := directory.Pin(delayed.Manifest.Name, "n1")
 					requireNoError(t, err)
 				}}
-				if _, err := directory.Prune(1); !errors.Is(err, os.ErrDeadlineExceeded) {
+				if _, err := directory.Prune(newest, 1); !errors.Is(err, os.ErrDeadlineExceeded) {
 					t.Fatalf("Prune returned %v, expected %v", err, os.ErrDeadlineExceeded)
 				}
 			}
@@ -286,7 +294,7 @@ func TestPruneKeepsAManifestThatAProxyHasReplaced(t *testing.T) {
 			oldest, newest := createBackup(t, directory, first, clusterID), createBackup(t, directory, second, "own")
 			bucket.targetPath, bucket.remainingReadCount = directory.locateManifest(oldest.Name), readIndex+1
 			bucket.beforeRemove = map[string]func(){manifestSuffix: func() { t.Error("Prune removes a manifest that it could not read") }}
-			_, _ = directory.Prune(1) // It may fail.
+			_, _ = directory.Prune(newest, 1) // It may fail.
 			requireBackups(t, directory, oldest, newest)
 		})
 	}
@@ -304,7 +312,7 @@ func TestPruneKeepsTheFilesOfAPendingManifestThatAProxyHasReplaced(t *testing.T)
 		t.Fatalf("the pending copies are %v (error: %v), expected only that of the backup that failed with %v", copies, err, createErr)
 	}
 	bucket.targetPath, bucket.remainingReadCount = copies[0].path, 1
-	if _, err := directory.Prune(1); err == nil || !strings.Contains(err.Error(), bucket.targetPath) {
+	if _, err := directory.Prune(newest, 1); err == nil || !strings.Contains(err.Error(), bucket.targetPath) {
 		t.Errorf("Prune returned %v, expected an error that names %s", err, bucket.targetPath)
 	}
 	requireNoError(t, bucket.finishUpload())

@@ -142,25 +142,40 @@ func (d Directory) ReadDirections(manifest *Manifest) (store.Directions, error) 
 // ReadKeep returns the newest declaration of kept series that a shard of a backup has.
 func (d Directory) ReadKeep(manifest *Manifest) (newest keep.Declaration, err error) {
 	for shard, listing := range manifest.Shards {
-		last := findLastSegment(listing.Segments)
-		if last.First == 0 {
-			continue
-		}
-		file := d.openSegment(topology.ShardID(shard), last)
-		info, err := file.ReadInfo()
-		file.Close()
+		declared, err := d.readShardKeep(topology.ShardID(shard), listing)
 		if err != nil {
 			return newest, err
 		}
-		rules, err := keep.Decode(info.Keep)
-		if err != nil {
-			return newest, err
-		}
-		if declared := rules.Declaration(); declared.Version > newest.Version {
+		if declared.Version > newest.Version {
 			newest = declared
 		}
 	}
 	return newest, nil
+}
+
+// readKeepVersions returns the version of each shard's declaration of kept series.
+func (d Directory) readKeepVersions(ctx context.Context, shards []Shard) ([]uint64, error) {
+	versions := make([]uint64, len(shards))
+	return versions, d.forEachShard(ctx, len(shards), func(_ context.Context, shard topology.ShardID) error {
+		declared, err := d.readShardKeep(shard, shards[shard])
+		versions[shard] = declared.Version
+		return err
+	})
+}
+
+func (d Directory) readShardKeep(shard topology.ShardID, listing Shard) (keep.Declaration, error) {
+	last := findLastSegment(listing.Segments)
+	if last.First == 0 {
+		return keep.Declaration{}, nil
+	}
+	file := d.openSegment(shard, last)
+	defer file.Close()
+	info, err := file.ReadInfo()
+	if err != nil {
+		return keep.Declaration{}, err
+	}
+	rules, err := keep.Decode(info.Keep)
+	return rules.Declaration(), err
 }
 
 // findLastSegment returns the zero Segment if files has only rollups.

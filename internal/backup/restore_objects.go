@@ -69,6 +69,43 @@ func (t *Tiering) Retry(ctx context.Context, request func() error) error {
 	}
 }
 
+func (t *Tiering) probeObject(ctx context.Context, url string, sizeBytes int64) error {
+	return t.Objects.ReadAt(ctx, url, make([]byte, 1), sizeBytes-1)
+}
+
+// putObject probes its upload, because a gateway may answer that with status 200 and a page of its own.
+func (t *Tiering) putObject(ctx context.Context, url string, sizeBytes int64, write func(io.Writer) error) error {
+	if err := t.Objects.Put(ctx, url, sizeBytes, write); err != nil {
+		return err
+	}
+	err := t.Retry(ctx, func() error { return t.probeObject(ctx, url, sizeBytes) })
+	if errors.Is(err, fs.ErrNotExist) { // Unlike a missing file of the backup, that is not final.
+		return errors.New("the object is missing after an upload that the server has confirmed")
+	}
+	return err
+}
+
+// objectReader repeats each request, so that a failure does not restart the verification of a large object.
+type objectReader struct {
+	ctx    context.Context
+	target *Tiering
+	url    string
+}
+
+func (r objectReader) ReadAt(dst []byte, offset int64) (int, error) {
+	err := r.target.Retry(r.ctx, func() error {
+		err := r.target.Objects.ReadAt(r.ctx, r.url, dst, offset)
+		if errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w: the file has less than %d bytes", store.ErrCorruption, offset+int64(len(dst)))
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return len(dst), nil
+}
+
 // storeObjects stores the objects of the installed stubs. Each founder starts at another one, and skips those that exist.
 func (r shardRestore) storeObjects(ctx context.Context) error {
 	if r.Target.Tiering == nil {
@@ -92,10 +129,10 @@ func (r shardRestore) storeObjects(ctx context.Context) error {
 	return copies.Wait()
 }
 
-// storeObject stores the stub's body last, so that its presence shows that of the segment.
+// storeObject stores the stub's body last, so that its presence shows that the segment is stored and verified.
 func (r shardRestore) storeObject(ctx context.Context, stub *store.PinnedSegment) error {
-	objects, listing := r.Target.Tiering.Objects, stub.Listing()
-	if err := objects.ReadAt(ctx, listing.StubBodyURL(), make([]byte, 1), listing.StubBody.Size-1); !errors.Is(err, fs.ErrNotExist) {
+	listing := stub.Listing()
+	if err := r.Target.Tiering.probeObject(ctx, listing.StubBodyURL(), listing.StubBody.Size); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	listed, err := r.listing.findFile(listing.Object.Hash)
@@ -105,19 +142,21 @@ func (r shardRestore) storeObject(ctx context.Context, stub *store.PinnedSegment
 	if err != nil {
 		return err
 	}
-	return objects.Put(ctx, listing.StubBodyURL(), listing.StubBody.Size, stub.CopyStubBody)
+	return r.Target.Tiering.putObject(ctx, listing.StubBodyURL(), listing.StubBody.Size, stub.CopyStubBody)
 }
 
-// copyObject lets the server copy the backup's file if it can, and otherwise passes that through this node.
+// copyObject lets the server copy the backup's file if it can, and otherwise passes that through this node. It verifies the hash
+// in both cases, because the object becomes the only copy once the backup is removed.
 func (r shardRestore) copyObject(ctx context.Context, listing *segment.Listing, listed Segment) error {
 	target := r.Target.Tiering
 	if bucket, isBucket := r.FS.(*s3.FS); isBucket && !target.passesThroughNode.Load() {
 		err := target.Objects.Copy(ctx, listing.ObjectURL(), bucket.FormatURL(r.locateSegment(r.shard, listed)))
 		if err == nil {
-			if err = target.Objects.ReadAt(ctx, listing.ObjectURL(), make([]byte, 1), listed.SizeBytes-1); errors.Is(err, io.EOF) {
-				return fmt.Errorf("%w: %s has less than %d bytes", store.ErrCorruption, r.locateSegment(r.shard, listed), listed.SizeBytes)
+			object := objectReader{ctx, target, listing.ObjectURL()}
+			if err := copyVerified(ctx, io.Discard, io.NewSectionReader(object, 0, listed.SizeBytes), listed); err != nil {
+				return fmt.Errorf("verifying the copy of %s: %w", r.locateSegment(r.shard, listed), err)
 			}
-			return err
+			return nil
 		}
 		if !isFinal(err) {
 			return err
@@ -126,5 +165,5 @@ func (r shardRestore) copyObject(ctx context.Context, listing *segment.Listing, 
 			slog.Info("the restore passes tiered objects through this node, because the server does not copy them", "error", err)
 		}
 	}
-	return target.Objects.Put(ctx, listing.ObjectURL(), listed.SizeBytes, func(dst io.Writer) error { return r.readSegment(ctx, r.shard, listed, dst) })
+	return target.putObject(ctx, listing.ObjectURL(), listed.SizeBytes, func(dst io.Writer) error { return r.readSegment(ctx, r.shard, listed, dst) })
 }

@@ -63,7 +63,7 @@ func NewSource(engine Engine, peers *transport.Transport, budget *memory.Budget)
 		if err == nil {
 			err = StreamResponse(response, func(dst io.Writer) error {
 				if request.Upload != nil {
-					return source.serveUpload(httpRequest.Context(), dst, request.Shard, *request.Upload)
+					return source.serveUpload(httpRequest.Context(), dst, request.Shard, request.Present, *request.Upload)
 				}
 				return writeLocalShard(httpRequest.Context(), dst, engine, request)
 			})

@@ -30,8 +30,9 @@ const (
 
 // Upload asks a shard's leader to copy the shard to a bucket itself.
 type Upload struct {
-	Bucket             s3.Config `json:"bucket"`
-	TrustsPresentFiles bool      `json:"trusts_present_files"`
+	Bucket s3.Config `json:"bucket"`
+	// TrustsPresentFiles only probes the copies that the server makes of tiered objects. A leader of 0.6.0 then trusts every present file.
+	TrustsPresentFiles bool `json:"trusts_present_files"`
 }
 
 // uploadResult ends the answer to an Upload. Newlines precede it while the upload runs.
@@ -41,13 +42,16 @@ type uploadResult struct {
 	Error       string `json:"error,omitempty"`
 }
 
-// serveUpload runs on the leader.
-func (s *Source) serveUpload(ctx context.Context, dst io.Writer, shard topology.ShardID, upload Upload) error {
+// serveUpload runs on the leader. It only probes the files in trusted.
+func (s *Source) serveUpload(ctx context.Context, dst io.Writer, shard topology.ShardID, trusted []Hash, upload Upload) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan uploadResult, 1)
 	go func() {
-		receiver := &shardReceiver{shard: shard}
+		receiver := &shardReceiver{shard: shard, trusted: map[Hash]bool{}}
+		for _, hash := range trusted {
+			receiver.trusted[hash] = true
+		}
 		listing, err := s.uploadLocalShard(ctx, receiver, upload)
 		result := uploadResult{Listing: listing, CopiedBytes: receiver.copiedBytes}
 		if err != nil {
@@ -95,14 +99,25 @@ func (s *Source) uploadLocalShard(ctx context.Context, receiver *shardReceiver, 
 }
 
 // copyObjects makes the bucket's server copy the shard's tiered objects that the backup lacks. They then count as present files.
+// It copies no object that is known to be damaged, and does not trust an earlier copy of one.
 func (r *shardReceiver) copyObjects(ctx context.Context, engine Engine, bucket *s3.FS) error {
 	result := engine.Read(ctx, []topology.ShardID{r.shard}, false)[0]
 	if result.Err != nil {
 		return nil // The stream reports it.
 	}
+	isDamaged := map[Hash]bool{}
+	for _, pinned := range result.Snapshot.PinSegments(ctx) {
+		if hash := pinned.Descriptor().Files[0].Hash; pinned.CheckDamage() != nil {
+			isDamaged[hash] = true
+			delete(r.trusted, hash)
+		}
+		pinned.Release()
+	}
 	var listings []*segment.Listing
 	for _, stub := range result.Snapshot.PinStubs() {
-		listings = append(listings, stub.Listing())
+		if !isDamaged[stub.Listing().Object.Hash] {
+			listings = append(listings, stub.Listing())
+		}
 		stub.Release()
 	}
 	result.Snapshot.Release()
@@ -123,6 +138,7 @@ func (r *shardReceiver) copyObjects(ctx context.Context, engine Engine, bucket *
 	for _, listing := range slices.DeleteFunc(listings, func(listing *segment.Listing) bool { return present[listing.Object.Hash] }) {
 		file := segmentFile{Shard: r.shard, Hash: listing.Object.Hash}
 		file.Copy = announced.findCopy(file)
+		r.trusted[file.Hash] = r.options.TrustsPresentFiles
 		copies.Go(func() error {
 			err := bucket.WithContext(ctx).Copy(r.locateFile(file), listing.ObjectURL())
 			if err == nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/membership"
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
+	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
 	"github.com/juniper-grid/sensorlog/internal/cluster/tiering"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -190,7 +191,37 @@ func (n *Node) prepareRestoreTiering(ctx context.Context) (*backup.Tiering, erro
 		return nil, nil
 	}
 	target.ClusterID, target.Node = clusterMap.ClusterID, n.Agent.NodeID()
-	return target, target.Retry(ctx, func() error { return tiering.PutMarker(ctx, target.Objects, target.Location, target.ClusterID) })
+	return target, n.waitForSharedLocation(ctx, target)
+}
+
+// waitForSharedLocation returns once the cluster's marker is at target.Location, which a missing mount prevents.
+func (n *Node) waitForSharedLocation(ctx context.Context, target *backup.Tiering) error {
+	const pollInterval, warningAttempt = 250 * time.Millisecond, 20
+	clusterMap := n.Agent.Map()
+	var founders []topology.NodeID
+	for _, node := range clusterMap.Nodes {
+		if clusterMap.IsFounder(node.ID) {
+			founders = append(founders, node.ID)
+		}
+	}
+	reason := fmt.Sprintf("waiting for most founding nodes to write to %s; every node must have the same storage there, so check the mounts", target.Location)
+	n.Agent.Member.SetWaitReason(reason)
+	for attempt := 0; ; attempt++ {
+		isShared := false
+		err := target.Retry(ctx, func() (err error) {
+			isShared, err = tiering.ConfirmSharedLocation(ctx, target.Objects, target.Location, target.ClusterID, target.Node, founders)
+			return err
+		})
+		if err != nil || isShared {
+			return err
+		}
+		if attempt == warningAttempt {
+			n.config.Logger.Warn(reason)
+		}
+		if rpc.Sleep(ctx, pollInterval); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
 }
 
 // offerAdminToken keeps a cluster without TLS from being open if the backed-up one was not. Restoring the old

@@ -47,17 +47,17 @@ func TestBackupAndRestoreLeaveHistoryInTheObjectStore(t *testing.T) {
 	requireOutput(t, node, "Every node can", "tiering", "set", harness.TieringURL)
 	requireWrite(t, source, node, apiclient.WriteRequest{Body: buildLine("wind", 1, 1)}) // It stays local.
 	expectedDigests := readDigests(t, node)
-	requireFewTransfers := func(description string, action func()) {
+	requireFewTransfers := func(description string, verifiedBytes int64, action func()) {
 		t.Helper()
 		before := objects.CountTransferredBytes()
 		action()
 		transferredBytes := objects.CountTransferredBytes() - before
-		if t.Logf("%s has transferred %d bytes for %d of history", description, transferredBytes, historyBytes); transferredBytes > historyBytes*3/4 {
+		if t.Logf("%s has transferred %d bytes for %d of history", description, transferredBytes, historyBytes); transferredBytes > verifiedBytes+historyBytes*3/4 {
 			t.Error("expected the server to copy the history")
 		}
 	}
 
-	requireFewTransfers("the backup", func() {
+	requireFewTransfers("the backup", 0, func() {
 		if output, err := node.RunWithEnvironment(objects.Environment(), "backup", backupURL, "--no-recheck"); err != nil {
 			t.Fatal(output, err)
 		}
@@ -74,7 +74,7 @@ func TestBackupAndRestoreLeaveHistoryInTheObjectStore(t *testing.T) {
 	}
 
 	objects.SetFaults(harness.ObjectFaults{Throttling: 0.3, Failure: 0.02})
-	requireFewTransfers("the restore", func() {
+	requireFewTransfers("the restore", historyBytes, func() {
 		restored.StartStoppedNodes()
 		restored.WaitUntilReady()
 		waitUntilListed(restored, historyBytes*0.95)
