@@ -49,7 +49,7 @@ func readFormatVersion(t *testing.T, node *harness.Node) topology.FormatVersion 
 // which also restores a backup of the previous one.
 func testUpgrade(t *testing.T, previousBinary string) {
 	t.Parallel()
-	currentBinary := harness.Binary(t)
+	currentBinary, previousFormat := harness.Binary(t), findSupportedFormat(t, previousBinary)
 	upgrades := map[string]func(w *workload){
 		// The directories have a WAL tail with late data, deletions and uncommitted entries.
 		"all nodes after a crash": func(w *workload) {
@@ -68,8 +68,10 @@ func testUpgrade(t *testing.T, previousBinary string) {
 				if upgradedIndex == len(w.cluster.Nodes)-1 {
 					break
 				}
-				requireRefusedCommand(w.t, upgraded, "first upgrade every node", "shard", "add", "1")
-				requireRefusedCommand(w.t, upgraded, "first upgrade every node", "tiering", "set", "file://"+w.t.TempDir())
+				if previousFormat < topology.Format6 {
+					requireRefusedCommand(w.t, upgraded, "first upgrade every node", "shard", "add", "1")
+					requireRefusedCommand(w.t, upgraded, "first upgrade every node", "tiering", "set", "file://"+w.t.TempDir())
+				}
 				for index, node := range w.cluster.Nodes {
 					if index > upgradedIndex {
 						w.cluster.SetBinary(previousBinary)
@@ -81,10 +83,10 @@ func testUpgrade(t *testing.T, previousBinary string) {
 			}
 		},
 	}
-	if findSupportedFormat(t, previousBinary) < topology.MinimumFormat {
+	if previousFormat < topology.MinimumFormat {
 		delete(upgrades, "one node at a time")
 		t.Run("one node at a time is refused", func(t *testing.T) { testRefusedRollingUpgrade(t, previousBinary) })
-	} else {
+	} else if previousFormat < topology.Format6 {
 		t.Run("days expire meanwhile", func(t *testing.T) { testExpiryDuringTheUpgrade(t, previousBinary) })
 	}
 	for name, upgrade := range upgrades {
