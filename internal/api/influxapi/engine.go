@@ -41,7 +41,6 @@ type Retention interface {
 type Engine struct {
 	service    *query.Service
 	retention  Retention
-	knownTags  tagCache
 	sliceBytes int
 }
 
@@ -78,9 +77,10 @@ type execution struct {
 	workCount int
 
 	// The current statement.
-	session  *query.Session
-	memory   *query.Reservation
-	warnings []string
+	session       *query.Session
+	memory        *query.Reservation
+	warnings      []string
+	mayAssumeTags bool // See markTags.
 	// listedTags holds the sorted tag keys with which the wildcards of a SELECT of measurements were expanded.
 	listedTags map[*influxql.SelectStatement][]string
 }
@@ -123,8 +123,13 @@ func (e *Engine) Execute(ctx context.Context, ticket *query.Ticket, request Requ
 // executeOnSnapshots evaluates statement on one snapshot of each shard. Most statements take one read, so the shards hold their
 // snapshots only once a second is needed. The statement then starts again, as it does after the loss of a snapshot.
 func (x *execution) executeOnSnapshots(statement influxql.Statement, writer *Writer) error {
+	x.mayAssumeTags = true
 	for sessionCount := 1; ; sessionCount++ {
 		err := x.executeStatement(statement, writer, sessionCount > 1)
+		if errors.Is(err, errTagsUnproven) { // Nothing has been written.
+			x.mayAssumeTags = false
+			err = x.executeStatement(statement, writer, sessionCount > 1)
+		}
 		mayRestart := errors.Is(err, query.ErrSnapshotsNotHeld) || errors.Is(err, query.ErrSnapshotLost)
 		if !mayRestart || sessionCount == maxSessionCount || !writer.restartResult() {
 			return err
@@ -158,7 +163,10 @@ func (x *execution) executeStatement(statement influxql.Statement, writer *Write
 			return err
 		}
 		writer.location = compiled.grid.location
-		return compiled.writeResult(writer)
+		if err := compiled.writeResult(writer); err != nil || !compiled.hasAssumedTags || len(compiled.groups) > 0 {
+			return err
+		}
+		return errTagsUnproven
 	case *influxql.CreateDatabaseStatement:
 		if statement.RetentionPolicyCreate {
 			return newUnsupportedError("CREATE DATABASE with a retention policy")

@@ -127,6 +127,7 @@ func (s *selection) compileOperator(expression *influxql.BinaryExpr, scope expre
 	if pattern, isPattern := expression.RHS.(*influxql.RegexLiteral); isPattern && pattern != nil && influxql.IsRegexOp(operator) {
 		return func(current *frame) value {
 			text := left(current)
+			s.workCount += len(text.text) // The row's chargeWork then checks the timeout.
 			return makeBoolean(text.kind == kindString && pattern.Val.MatchString(text.text) == (operator == influxql.EQREGEX))
 		}, nil
 	}

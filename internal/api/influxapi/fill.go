@@ -2,6 +2,7 @@ package influxapi
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/influxdata/influxql"
 
@@ -41,8 +42,10 @@ func (c *fillCursor) open(s *selection, call *aggregateCall, points []point) err
 		if s.orderMask != 0 {
 			c.nextStart, c.lastStart = last, first
 		}
-		if s.fill == influxql.NumberFill {
-			c.constant = s.convertFillValue().castTo(points[0].value.kind)
+		if kind := points[0].value.kind; s.fill == influxql.NumberFill && kind >= kindBoolean {
+			c.constant = value{kind: kind} // InfluxDB fills false, or an empty string.
+		} else if s.fill == influxql.NumberFill {
+			c.constant = s.convertFillValue().castTo(kind)
 		} else if s.fill == influxql.NullFill && call.function == "count" {
 			c.constant = makeInteger(0)
 		}
@@ -116,7 +119,7 @@ func (c *fillCursor) computeFill() value {
 }
 
 // findAbsentValue returns the cell of call in a row for which it has no point, because only other aggregates have readings there.
-// That is the number of fill, if the measurements have the field.
+// That is the number of fill, unless the result has the type of a field that the measurements lack.
 func (s *selection) findAbsentValue(call *aggregateCall) (value, error) {
 	if s.fill != influxql.NumberFill {
 		return value{}, nil
@@ -126,12 +129,12 @@ func (s *selection) findAbsentValue(call *aggregateCall) (value, error) {
 		if call.function == "count" {
 			absent = absent.castTo(kindInteger)
 		}
-		if s.subqueries == nil {
-			names, err := s.detachSession().listLabelValues(narrowSelectors(s.measurements, matchEqual(row.FieldLabel, call.field)), row.AllTime, row.FieldLabel)
+		if s.subqueries == nil && !slices.Contains([]string{"count", "mean", "median", "stddev", "integral"}, call.function) {
+			hasField, err := s.detachSession().hasSeries(narrowSelectors(s.measurements, matchEqual(row.FieldLabel, call.field)))
 			if err != nil {
 				return value{}, err
 			}
-			if len(names) == 0 {
+			if !hasField {
 				absent = value{}
 			}
 		}

@@ -38,6 +38,18 @@ type rowOutput struct {
 
 // writeResult runs the selection.
 func (s *selection) writeResult(sink resultSink) error {
+	if !s.needsReversal() {
+		return s.writeGroups(sink)
+	}
+	buffer := seriesBuffer{execution: s.execution}
+	if err := s.writeGroups(&buffer); err != nil {
+		return err
+	}
+	return buffer.writeReversed(sink)
+}
+
+// writeGroups writes the series in the order of compareGroups.
+func (s *selection) writeGroups(sink resultSink) error {
 	if s.times.Min > s.times.Max {
 		return nil
 	}

@@ -91,11 +91,11 @@ func (s *selection) pushLatest(calls []*aggregateCall, times row.TimeRange, keep
 		return nil, err
 	}
 	stringFields = map[string]bool{}
-	err = s.visitLatest(selectors, times, func(series *query.Series, timestamps []int64, values *codec.Column) error {
+	err = s.visitLatestValues(selectors, times, func(series *query.Series, timestamps []int64, values *codec.Column) error {
 		reading := point{timestamp: timestamps[0], value: (&column{values: *values}).readValue(0)}
-		if reading.value.kind == kindString || reading.value.kind == kindNull {
+		if reading.value.kind == kindString {
 			stringFields[string(series.Name)] = true
-			if !keepsStrings || reading.value.kind == kindNull {
+			if !keepsStrings {
 				return nil
 			}
 		}
@@ -166,8 +166,33 @@ func (s *selection) computeSummaries(calls []*aggregateCall, times row.TimeRange
 	return table.inexact, err
 }
 
+// findFirstMonth returns a time within times that precedes the first number of selectors by less than a month, or else times.Max.
+func (s *selection) findFirstMonth(selectors selectorUnion, times row.TimeRange) (int64, error) {
+	request, err := s.prepareScan(selectors, times)
+	if err != nil {
+		return 0, err
+	}
+	first := times.Max
+	aggregation := aggregate.Aggregation{
+		Bucketing: aggregate.Bucketing{Step: 30 * int64(segment.Day)}, Functions: []aggregate.Function{aggregate.FunctionCount}, Grouping: &aggregate.Grouping{},
+	}
+	err = s.service.Aggregate(s.ctx, request, aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
+		first = min(first, buckets[0].Start)
+		return nil
+	})
+	return max(first, times.Min), err
+}
+
 func (s *selection) summarizeOnShards(table *summaryTable, selectors selectorUnion, times row.TimeRange) error {
 	bucketing, isWhole := s.grid.chooseBucketing(times)
+	// In the distant past most zones have an offset of odd minutes or seconds, which would make the buckets that short.
+	if !isWhole && bucketing.Step%int64(segment.TenMinutes) != 0 && s.grid.step%int64(segment.TenMinutes) == 0 {
+		first, err := s.findFirstMonth(selectors, times)
+		if err != nil {
+			return err
+		}
+		bucketing, isWhole = s.grid.chooseBucketing(row.TimeRange{Min: first, Max: times.Max})
+	}
 	aggregation := aggregate.Aggregation{Bucketing: bucketing, Grouping: s.buildGrouping()}
 	for _, calls := range table.callsByField {
 		for _, call := range calls {

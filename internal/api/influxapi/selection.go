@@ -32,6 +32,7 @@ type selection struct {
 	subqueryColumns         map[string]bool
 	measurements, selectors selectorUnion
 	filters                 []fieldFilter
+	hasAssumedTags          bool // See markTags.
 	// condition is what neither selectors nor filters express, or nil.
 	condition evaluator
 
@@ -210,7 +211,7 @@ func (s *selection) compileCondition(condition influxql.Expr) (err error) {
 		if s.measurements, err = s.convertMeasurements(s.statement.Sources, "", false); err != nil {
 			return err
 		}
-		if err = s.markTags(condition, s.measurements); err != nil {
+		if s.hasAssumedTags, err = s.markTags(condition, s.measurements, s.listFields(), s.mayAssumeTags && s.depth == 0); err != nil {
 			return err
 		}
 		s.selectors = s.measurements
@@ -296,7 +297,10 @@ func (s *selection) findGroup(key []byte) (*group, error) {
 	return added, s.memory.Grow(2*(entryBytes+len(s.groupIdentity)) + valueBytes*(len(added.labels)+len(added.points)))
 }
 
-// compareGroups gives the order of the result's series, which ORDER BY time DESC reverses too.
+// compareGroups gives the order in which the result's series are computed. ORDER BY time DESC reverses it too, unless the result is reversed later.
 func (s *selection) compareGroups(a, b *group) int {
+	if s.needsReversal() {
+		return slices.Compare(a.labels, b.labels)
+	}
 	return slices.Compare(a.labels, b.labels) * int(s.orderMask|1)
 }

@@ -111,7 +111,7 @@ func (l *listing) compileFilter(database string, sources influxql.Sources, condi
 			*reference = influxql.VarRef{Val: row.MeasurementLabel, Type: influxql.Tag}
 		}
 	})
-	if err = l.markTags(condition, measurements); err != nil {
+	if _, err = l.markTags(condition, measurements, nil, false); err != nil {
 		return err
 	}
 	selectors, isExact, err := convertCondition(condition, maxSelectorCount/len(measurements))

@@ -136,7 +136,7 @@ func (x *execution) listNames(statement *influxql.SelectStatement) (fields map[s
 		call := findInnermostCall(column.Expr)
 		return call != nil && isWildcard(call.Args[0]) && !acceptsStrings(call.Name)
 	}) {
-		fields, err = x.listFieldKinds(measurements)
+		fields, err = x.listWildcardKinds(measurements)
 		return fields, tags, err
 	}
 	names, err := x.listLabelValues(measurements, row.AllTime, row.FieldLabel)

@@ -109,7 +109,9 @@ func (a *aggregator) aggregateRecent(task *shardTask) (isServed bool, err error)
 		return false, nil
 	}
 	// A part of the plan must agree with the other parts, and with the revision that the result cache records.
-	result, err := a.evaluator.SummarizeRecent(plan.AppendSelectors(make([]byte, 0, 128), a.plan.Selectors), task.selections, !hasCacheableGroups(a.plan))
+	// A held snapshot must agree with the other reads of its session. For any other task, a later state is like a renewed snapshot.
+	acceptsLaterState := !hasCacheableGroups(a.plan) && !task.isHeld
+	result, err := a.evaluator.SummarizeRecent(plan.AppendSelectors(make([]byte, 0, 128), a.plan.Selectors), task.selections, acceptsLaterState)
 	switch {
 	case result == nil:
 		return false, err

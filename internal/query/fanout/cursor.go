@@ -150,7 +150,8 @@ func (s *stream) runConsumer(part *cursor, consume func() error) error {
 	s.hasDelivered.Store(true)
 	err := s.pacer.RunPaced(s.ctx, consume)
 	// A node reports one count for all its shards, so the coordinator cannot keep that of the delivered ones when it retries the others.
-	if err == nil && s.decoder != nil && s.plan.Operation < plan.OperationSeries {
+	// The ordinal of partial groups counts their chunks, of which one series can have many.
+	if err == nil && s.decoder != nil && s.plan.Operation < plan.OperationSeries && s.plan.Aggregation.Grouping == nil {
 		err = s.plan.CheckSeriesCount(s.decoder.Series.Ordinal)
 	}
 	return s.failQuery(err)
