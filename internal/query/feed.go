@@ -13,6 +13,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/api/changepage"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
@@ -154,10 +155,14 @@ func waitUntil(ctx context.Context, deadline time.Time) error {
 // repeatRound runs one round to its end. Each attempt starts from the positions that the earlier ones have reached.
 func (f *feed) repeatRound(ctx context.Context, isProbe bool) (roundResult, error) {
 	startTime := time.Now()
+	var permitted *scope.Scope
+	if f.service.config.Format.Allows(topology.Format7) {
+		permitted = scope.FromContext(ctx)
+	}
 	for attempt := 0; ; attempt++ {
 		result, err := f.runRound(ctx, &plan.FeedRound{
 			Positions: slices.Clone(f.cursor.positions), DirectoryEpoch: f.cursor.directoryEpoch,
-			IsProbe: isProbe, ReadsAllShards: isProbe && f.isNew(), PrefersLeaders: attempt > 0,
+			IsProbe: isProbe, ReadsAllShards: isProbe && f.isNew(), PrefersLeaders: attempt > 0, Scope: permitted,
 		})
 		isTemporary := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)
 		switch isBehind := errors.Is(err, errShardBehind); {

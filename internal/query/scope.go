@@ -42,6 +42,14 @@ func restrictPlan(ctx context.Context, p *plan.Plan) (err error) {
 	return err
 }
 
+// restrictError removes what a scoped token may not see from a query's error.
+func restrictError(ctx context.Context, err error) error {
+	if scope.FromContext(ctx) == nil {
+		return err
+	}
+	return plan.RedactStorageError(err)
+}
+
 // SelectVisibleSelectors returns those of texts that the token of ctx may see. With a scope, each must match one of
 // its series that also matches one of within, of which an empty list means all.
 func (s *Service) SelectVisibleSelectors(ctx context.Context, texts []string, within [][]*labels.Matcher) (visible []string, err error) {

@@ -190,6 +190,7 @@ func (s *Service) run(ctx context.Context, p *plan.Plan, decoder *pages.Decoder,
 				s.metrics.failures.WithLabelValues(reason).Inc()
 			}
 		}
+		err = restrictError(ctx, err)
 	}
 	return err
 }

@@ -86,7 +86,19 @@ func (s *Scope) OverlapsSource(sourceKey []byte) bool {
 	return s == nil || s.matchSeries(sourceKey, "", false)
 }
 
+// ContainsSeriesByTag is ContainsSeries without the selectors that have only matchers of the field name, and so match every source.
+func (s *Scope) ContainsSeriesByTag(sourceKey []byte, field string) bool {
+	return s == nil || slices.ContainsFunc(s.selectors, func(matchers []*labels.Matcher) bool {
+		hasTagMatcher := slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !isFieldMatcher(matcher) })
+		return hasTagMatcher && matchSelector(matchers, sourceKey, field, true)
+	})
+}
+
 func (s *Scope) matchSeries(sourceKey []byte, field string, checksField bool) bool {
+	return slices.ContainsFunc(s.selectors, func(matchers []*labels.Matcher) bool { return matchSelector(matchers, sourceKey, field, checksField) })
+}
+
+func matchSelector(matchers []*labels.Matcher, sourceKey []byte, field string, checksField bool) bool {
 	isViolated := func(matcher *labels.Matcher) bool {
 		if isFieldMatcher(matcher) {
 			return checksField && !matcher.Matches(field)
@@ -94,12 +106,7 @@ func (s *Scope) matchSeries(sourceKey []byte, field string, checksField bool) bo
 		value := row.FindLabel(sourceKey, matcher.Name)
 		return !matcher.Matches(unsafe.String(unsafe.SliceData(value), len(value)))
 	}
-	for _, matchers := range s.selectors {
-		if !slices.ContainsFunc(matchers, isViolated) {
-			return true
-		}
-	}
-	return false
+	return !slices.ContainsFunc(matchers, isViolated)
 }
 
 // FindFarmKey returns the tag that names a turbine's farm. A cluster without a directory has no locality key, and uses its default.

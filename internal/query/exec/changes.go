@@ -52,7 +52,9 @@ func (s *changeSender) sendChanges(task *shardTask) (err error) {
 	previous := s.position.DeletionIndex
 	isInLog := previous == 0 || s.position.Epoch == epoch && previous <= end
 	s.position.Epoch, s.position.DeletionIndex = epoch, end
-	s.position.Times = segment.Union(s.position.Times, s.snapshot.BoundTimesAfter(previous))
+	if err := s.widenTimes(previous, end); err != nil {
+		return err
+	}
 	retained := s.executor.feedMemtables.retain(task.shard, s.snapshot, s.executor.MemtableRetention)
 	declaration := s.snapshot.KeepDeclaration()
 	s.hasNewKeep = declaration.Version != s.position.KeepVersion

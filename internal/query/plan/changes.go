@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -83,6 +84,8 @@ type FeedRound struct {
 	Positions []FeedPosition // By shard. A missing one is the zero value.
 	// IsProbe sends no events, and reports the end of each shard as its position.
 	IsProbe bool
+	// Scope, unless nil, limits FeedPosition.Times to the sources that have a series in it. It needs topology.Format7.
+	Scope *scope.Scope
 	// DirectoryEpoch holds back the readings of a shard in a later one. A rebuild of the directory can move a deleted
 	// turbine to another shard, and its new readings must follow that deletion.
 	DirectoryEpoch sharding.DirectoryEpoch
@@ -112,8 +115,24 @@ func (r *FeedRound) AddShards(planned []topology.ShardID) []topology.ShardID {
 	return slices.Compact(shards)
 }
 
+// The flags of an encoded FeedRound.
+const (
+	feedProbeFlag = 1 << iota
+	feedScopedFlag
+)
+
 func appendFeedRound(dst []byte, round *FeedRound, shards []topology.ShardID) []byte {
-	dst = wire.AppendUvarints(wire.AppendBool(dst, round.IsProbe), uint64(round.DirectoryEpoch))
+	var flags byte
+	if round.IsProbe {
+		flags |= feedProbeFlag
+	}
+	if round.Scope != nil {
+		flags |= feedScopedFlag
+	}
+	dst = wire.AppendUvarints(append(dst, flags), uint64(round.DirectoryEpoch))
+	if round.Scope != nil {
+		dst = wire.AppendStrings(dst, round.Scope.Key())
+	}
 	for _, shard := range shards {
 		position := round.FindPosition(shard)
 		dst = position.Append(dst, &FeedPosition{})
@@ -122,7 +141,14 @@ func appendFeedRound(dst []byte, round *FeedRound, shards []topology.ShardID) []
 }
 
 func decodeFeedRound(decoder *wire.Decoder, shards []topology.ShardID) *FeedRound {
-	round := &FeedRound{IsProbe: decoder.Bool(), DirectoryEpoch: sharding.DirectoryEpoch(decoder.Uvarint())}
+	flags := decoder.Byte()
+	round := &FeedRound{IsProbe: flags&feedProbeFlag != 0, DirectoryEpoch: sharding.DirectoryEpoch(decoder.Uvarint())}
+	if flags&feedScopedFlag != 0 {
+		var err error
+		if round.Scope, err = scope.Decode(string(decoder.Bytes())); err != nil {
+			decoder.Fail()
+		}
+	}
 	for _, shard := range shards {
 		if shard >= sharding.MaxShardCount {
 			decoder.Fail()

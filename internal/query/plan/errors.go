@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"regexp"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -72,4 +74,25 @@ func FindDamagedShard(err error) (shard topology.ShardID, isFound bool) {
 		_, scanErr = fmt.Sscanf(err.Error(), objectPrefix, &shard)
 	}
 	return shard, scanErr == nil
+}
+
+// storageErrorPattern finds either prefix in a message, which may have come from another node as text.
+var storageErrorPattern = regexp.MustCompile(strings.ReplaceAll(damagePrefix+"|"+objectPrefix, "%d", `\d+`))
+
+// redactedError has the class of its cause, and another message.
+type redactedError struct {
+	message string
+	cause   error
+}
+
+func (e *redactedError) Error() string { return e.message }
+func (e *redactedError) Unwrap() error { return e.cause }
+
+// RedactStorageError removes the cause from an error of ReportDamagedShard, since that names files, or the object store's URL.
+func RedactStorageError(err error) error {
+	match := storageErrorPattern.FindStringIndex(err.Error())
+	if match == nil {
+		return err
+	}
+	return &redactedError{err.Error()[:match[1]] + " the data cannot be read; a token without a scope gets the cause", err}
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -76,7 +78,7 @@ type farmCheck struct {
 	claims         FarmClaims
 }
 
-// checkSource accepts a source key if its turbine has no farm yet, has that of the key, or has one that the writer may write.
+// checkSource accepts a source key if its turbine has no farm yet or has that of the key, or if the writer may move the turbine.
 func (c *farmCheck) checkSource(key []byte) error {
 	turbine, farm := row.FindLabel(key, c.shardKey), row.FindLabel(key, c.farmKey)
 	if len(turbine) == 0 || len(farm) == 0 {
@@ -87,33 +89,41 @@ func (c *farmCheck) checkSource(key []byte) error {
 		if c.farmsByTurbine == nil {
 			c.farmsByTurbine, c.claims = map[string]map[string]bool{}, FarmClaims{}
 		}
-		var hasFarm bool
-		if farms, hasFarm = c.listPermittedFarms(string(turbine)); !hasFarm {
+		farms = map[string]bool{}
+		c.visitSources(string(turbine), func(knownFarm string, _ catalog.Selection) { farms[knownFarm] = true })
+		if len(farms) == 0 {
 			c.claims[string(turbine)] = string(farm)
 		}
 		c.farmsByTurbine[string(turbine)] = farms
 	}
-	if len(farms) > 0 && !farms[string(farm)] {
+	if len(farms) == 0 || farms[string(farm)] {
+		return nil
+	} else if !c.coversFarm(string(turbine)) {
 		return fmt.Errorf("%s %.64q belongs to another %s than %.64q: %w", c.shardKey, turbine, c.farmKey, farm, ErrOtherFarm)
 	}
+	clear(farms)
 	return nil
 }
 
-func (c *farmCheck) listPermittedFarms(turbine string) (farms map[string]bool, hasFarm bool) {
+// coversFarm reports whether the scope has all series that turbine has in one of its farms. One series would not suffice,
+// because a writer may add a series within its scope to another farm's turbine.
+func (c *farmCheck) coversFarm(turbine string) bool {
+	hasOtherSeries := map[string]bool{} // By farm.
+	c.visitSources(turbine, func(farm string, selection catalog.Selection) {
+		hasOtherSeries[farm] = hasOtherSeries[farm] || slices.ContainsFunc(selection.Fields, func(field row.FieldIndex) bool {
+			return !c.permitted.ContainsSeriesByTag(c.names.SourceKey(selection.Source), c.names.FieldName(selection.Source, field))
+		})
+	})
+	return slices.Contains(slices.Collect(maps.Values(hasOtherSeries)), false)
+}
+
+// visitSources visits the sources of turbine that have a farm.
+func (c *farmCheck) visitSources(turbine string, visit func(farm string, selection catalog.Selection)) {
 	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, c.shardKey, turbine)}
 	c.names.Select([][]*labels.Matcher{selector}, func(selection catalog.Selection) bool {
-		key := c.names.SourceKey(selection.Source)
-		switch farm := row.FindLabel(key, c.farmKey); {
-		case len(farm) == 0:
-		case c.permitted.OverlapsSource(key):
-			farms, hasFarm = nil, true
-			return false
-		case farms == nil:
-			farms = map[string]bool{string(farm): true}
-		default:
-			farms[string(farm)] = true
+		if farm := row.FindLabel(c.names.SourceKey(selection.Source), c.farmKey); len(farm) > 0 {
+			visit(string(farm), selection)
 		}
 		return true
 	})
-	return farms, hasFarm || farms != nil
 }
