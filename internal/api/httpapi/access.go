@@ -7,13 +7,13 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
+	"github.com/juniper-grid/sensorlog/internal/sys/webguard"
 )
 
 // refusedUploadTimeout bounds how long the body of a refused request is read.
@@ -28,8 +28,7 @@ type accessControl struct {
 	// listenAddress is the listener's IP address, which may be unspecified.
 	listenAddress netip.Addr
 	// hostNames holds the lowercase names under which the node is known to be reached.
-	hostNames   []string
-	crossOrigin http.CrossOriginProtection
+	hostNames []string
 }
 
 // accessRefusal is the response to a request that may not reach its route.
@@ -45,6 +44,9 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 	exactRoutes := map[methodAndPath]route{}
 	for _, route := range routes.routes {
 		handler := func(response http.ResponseWriter, request *http.Request) {
+			if route.role != rolePublic && webguard.IsFromBrowser(request) {
+				webguard.HideResponse(response.Header())
+			}
 			startTime := time.Now()
 			limited, cancel := applyQueryTimeout(request, route)
 			defer cancel()
@@ -65,6 +67,9 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 				if secret := findSecret(request); secret != "" || !security.IsMember(request.TLS) {
 					request = request.WithContext(security.WithAuthor(request.Context(), secret))
 				}
+			}
+			if route.role != rolePublic && request.ContentLength != 0 {
+				request.Body = &authorizedBody{request.Body, a, request, route}
 			}
 			route.handler(response, request)
 		}
@@ -100,8 +105,8 @@ func (a *accessControl) authorizeRequest(request *http.Request, target route) (*
 	if accepted == rolePublic {
 		return nil, nil
 	}
-	if accepted&roleRead == 0 && a.isCrossOrigin(request) {
-		return nil, &accessRefusal{http.StatusForbidden, "forbidden", "a web page of another origin may not write or administer"}
+	if a.isForbiddenOrigin(request, target) {
+		return nil, &accessRefusal{http.StatusForbidden, "forbidden", "a web page of another origin may not write or administer, and may read only with a token of its own"}
 	}
 	startTime := time.Now()
 	if err := a.confirmTokens(request, target); err != nil && !a.tokens.IsRequired() {
@@ -124,7 +129,7 @@ func (a *accessControl) authorizeRequest(request *http.Request, target route) (*
 	case errors.Is(err, security.ErrInvalidToken):
 		return nil, &accessRefusal{http.StatusUnauthorized, "unauthorized", err.Error()}
 	case err != nil:
-		return nil, &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
+		return nil, a.refuseUncheckedToken(request, target, err)
 	case !roles.Grants(accepted):
 		return nil, &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf("the token has the role %s, expected %s", roles, accepted)}
 	case permitted != nil && !target.appliesScope():
@@ -133,17 +138,29 @@ func (a *accessControl) authorizeRequest(request *http.Request, target route) (*
 	return permitted, nil
 }
 
-// isCrossOrigin applies to every method, because a GET can start a profile or a backup.
-func (a *accessControl) isCrossOrigin(request *http.Request) bool {
-	return a.crossOrigin.Check(&http.Request{Method: http.MethodPost, Host: request.Host, Header: request.Header, URL: request.URL}) != nil
+// isForbiddenOrigin reports whether a web page of another origin has caused a request that it may not send.
+// It may not even read, since the status and the duration of a query depend on the data, unless it has supplied a token itself.
+// The browser adds Basic credentials and certificates on its own.
+func (a *accessControl) isForbiddenOrigin(request *http.Request, target route) bool {
+	if target.role&roleRead == 0 {
+		return webguard.IsCrossOrigin(request)
+	}
+	if !webguard.IsMarkedCrossOrigin(request) {
+		return false
+	}
+	_, _, isBasic := request.BasicAuth()
+	return !a.tokens.IsRequired() || isBasic || findSecret(request) == ""
 }
 
 // checkHost stops DNS rebinding, where a page's own host name comes to resolve to
 // this node. A listener on another address has names that the node does not know,
 // so there the check covers only what a browser may have sent.
 func (a *accessControl) checkHost(request *http.Request) *accessRefusal {
-	host := extractHostName(request.Host)
-	if !a.isLoopback && request.Header["Origin"] == nil && !mayBeReboundRead(request, host) {
+	host := webguard.ExtractHostName(request.Host)
+	if webguard.UsesLoopbackAlias(request) {
+		return &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf("the Host header is %.64q; from a browser, a node without tokens expects localhost instead", host)}
+	}
+	if !a.isLoopback && !webguard.MayBeRebound(request) {
 		return nil
 	}
 	if _, err := netip.ParseAddr(host); err == nil || host == "" || host == "localhost" || slices.Contains(a.hostNames, host) {
@@ -151,19 +168,6 @@ func (a *accessControl) checkHost(request *http.Request) *accessRefusal {
 	}
 	return &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf(
 		"the Host header is %.64q; a node without tokens expects an IP address, localhost, or the host of --advertise-http-address", host)}
-}
-
-// mayBeReboundRead reports whether a web page of a public domain may have sent a request that has no Origin, as a GET has none.
-// A page can change Accept-Language, but not remove it, and it cannot set Sec-Fetch-Mode, which Node.js sends without Sec-Fetch-Site.
-func mayBeReboundRead(request *http.Request, host string) bool {
-	host = strings.TrimSuffix(host, ".")
-	isPublic := strings.Contains(host, ".") && !strings.HasSuffix(host, ".local") && !strings.HasSuffix(host, ".internal")
-	isNodeJS := request.Header["Sec-Fetch-Mode"] != nil && request.Header["Sec-Fetch-Site"] == nil
-	return isPublic && request.Header["Accept-Language"] != nil && !isNodeJS
-}
-
-func extractHostName(address string) string {
-	return strings.ToLower((&url.URL{Host: address}).Hostname())
 }
 
 // findSecret returns the token of a request, in any form that InfluxDB and Prometheus clients send.

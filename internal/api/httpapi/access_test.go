@@ -161,8 +161,15 @@ func TestWebPagesCannotUseANodeWithoutTokens(t *testing.T) {
 		// DNS rebinding: to the browser, these requests are same-origin.
 		fixture.requireStatus(t, http.StatusForbidden, route.pattern, "Host: page.example:8086")
 		fixture.requireStatus(t, http.StatusForbidden, route.pattern, "Host: page.example:8086", "Origin: http://page.example:8086")
+		for _, header := range []string{"Sec-Fetch-Site: cross-site", "Sec-Fetch-Site: same-site"} {
+			fixture.requireStatus(t, http.StatusForbidden, route.pattern, header)
+		}
+		for _, host := range []string{"0.0.0.0:8086", "[::]:8086", "[::ffff:7f00:1]:8086"} {
+			fixture.requireStatus(t, http.StatusForbidden, route.pattern, "Host: "+host, "Accept-Language: en")
+			fixture.requireStatus(t, http.StatusNoContent, route.pattern, "Host: "+host)
+		}
 		if route.role&roleRead == 0 {
-			for _, header := range []string{"Origin: https://page.example", "Origin: null", "Sec-Fetch-Site: cross-site", "Sec-Fetch-Site: same-site"} {
+			for _, header := range []string{"Origin: https://page.example", "Origin: null"} {
 				fixture.requireStatus(t, http.StatusForbidden, route.pattern, header)
 			}
 		}

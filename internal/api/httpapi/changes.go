@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"github.com/juniper-grid/sensorlog/internal/api/changepage"
-	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 )
@@ -85,12 +84,8 @@ func (h *changesHandler) serveChanges(response http.ResponseWriter, request *htt
 // checkAccess runs between the snapshot of a page and its sending. An answer can last for months,
 // in which its token may be revoked or expire, or the cluster may get its first one.
 func (h *changesHandler) checkAccess(request *http.Request) error {
-	permitted, refusal := h.access.authorizeRequest(request, route{pattern: request.Pattern, role: roleRead})
-	if refusal != nil {
+	if refusal := h.access.reauthorizeRequest(request, route{pattern: request.Pattern, role: roleRead}); refusal != nil {
 		return errors.New(refusal.message)
-	}
-	if permitted.Key() != scope.FromContext(request.Context()).Key() {
-		return errors.New("the scope of the token has changed since the request")
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/transport"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 	"github.com/juniper-grid/sensorlog/internal/sys/poller"
+	"github.com/juniper-grid/sensorlog/internal/sys/webguard"
 )
 
 // Server is a node's HTTP listener. Until Activate, it serves only the diagnostic
@@ -40,7 +41,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	s := &Server{node: n, failure: make(chan error, 1), access: &accessControl{
 		tokens: n.Tokens, logger: config.Logger, isLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		listenAddress: listener.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(),
-		hostNames:     []string{extractHostName(config.HTTPAddress), extractHostName(config.AdvertisedHTTPAddress)},
+		hostNames:     []string{webguard.ExtractHostName(config.HTTPAddress), webguard.ExtractHostName(config.AdvertisedHTTPAddress)},
 	}}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.slowWriters = newSlowClients(config.Memory, memory.Writes)

@@ -109,7 +109,9 @@ func (s *slowClients) guardRead(handler http.HandlerFunc) http.HandlerFunc {
 			reserved := s.budget.NewReservation(s.class)
 			defer reserved.Release()
 			if err := s.receiveForm(response, request, &reserved); err != nil {
-				writeQueryError(response, err)
+				if !sendBodyRefusal(response, request) {
+					writeQueryError(response, err)
+				}
 				return
 			}
 		}

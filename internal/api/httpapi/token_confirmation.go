@@ -23,9 +23,24 @@ func (a *accessControl) confirmTokens(request *http.Request, target route) error
 	}
 	err := a.tokens.Confirm(request.Context())
 	if err != nil && isRecovery {
-		return fmt.Errorf("%w; start another node, or send this request from the node's own machine, without a proxy", err)
+		return fmt.Errorf("%w; %s", err, recoveryAdvice)
 	}
 	return err
+}
+
+const recoveryAdvice = "start another node, or send this request from the node's own machine, without a proxy"
+
+// refuseUncheckedToken answers a request whose token the node cannot check for cause. It returns nil for
+// the operator on the node's machine, who may recover it with an admin token that its disk has.
+func (a *accessControl) refuseUncheckedToken(request *http.Request, target route, cause error) *accessRefusal {
+	message := cause.Error()
+	if token := a.tokens.FindToken(findSecret(request)); token != nil && token.Roles.Grants(roleAdmin) && slices.Contains(recoveryPatterns, target.pattern) {
+		if a.isLocalClient(request) {
+			return nil
+		}
+		message += "; " + recoveryAdvice
+	}
+	return &accessRefusal{http.StatusServiceUnavailable, "unavailable", message}
 }
 
 // isLocalClient reports whether the request comes from the node's own machine, and not through a proxy.

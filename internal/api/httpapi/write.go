@@ -211,6 +211,9 @@ func discardBody(request *http.Request) {
 
 func sendWriteError(response http.ResponseWriter, request *http.Request, err error) {
 	discardBody(request)
+	if sendBodyRefusal(response, request) {
+		return
+	}
 	failure, ok := errors.AsType[*ingest.Error](err)
 	if !ok {
 		failure = &ingest.Error{Class: ingest.Unknown, Message: err.Error()}

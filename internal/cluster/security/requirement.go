@@ -1,7 +1,9 @@
 package security
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -30,33 +32,52 @@ func (s *TokenStore) Confirm(ctx context.Context) error {
 	return s.confirmation.await(ctx)
 }
 
-// Run repeats Confirm until it succeeds or ctx ends, so that requests need no other node afterwards. Then it follows the scoped tokens.
+// Run confirms the node's disk, so that requests need no other node afterwards, and follows the scoped tokens until ctx ends.
 func (s *TokenStore) Run(ctx context.Context) {
-	for ctx.Err() == nil && s.Confirm(ctx) != nil {
-	}
 	if s.scoped != nil {
-		s.scoped.run(ctx, s.IsRequired)
+		go s.scoped.run(ctx, s.IsRequired)
+		go s.maintainRecords(ctx)
+		go func() {
+			for ctx.Err() == nil && s.scoped.hasEntries() && !s.scoped.isCurrent.Load() {
+				_ = s.scopedConfirmation.await(ctx) // A request that needs the result reports the error.
+			}
+		}()
+	}
+	for ctx.Err() == nil && s.confirmation.await(ctx) != nil {
 	}
 }
 
 // runConfirmation succeeds if the metadata group answers. Another node suffices unless a first token is announced and not known.
+// A node that requires tokens may also rely on its disk.
 func (s *TokenStore) runConfirmation(ctx context.Context) error {
-	results := make(chan error, 2)
-	go func() { results <- s.readCommittedTokens(ctx) }()
-	go func() {
+	isDiskTrusted := s.isDiskTrusted()
+	err := awaitAnySuccess(func() error { return s.readCommittedTokens(ctx) }, func() error {
 		_, err := s.cluster.ReadMap(ctx, mapsync.NodeQuorum)
 		if err == nil && s.isAnnounced.Load() && !s.IsRequired() {
 			err = errors.New("the creation of a first token has begun")
 		}
-		results <- err
-	}()
-	if firstErr := <-results; firstErr != nil {
-		if secondErr := <-results; secondErr != nil {
-			return fmt.Errorf("this node cannot tell whether the cluster requires tokens: %w; %w", firstErr, secondErr)
-		}
+		return err
+	})
+	switch {
+	case err != nil && !s.IsRequired():
+		return fmt.Errorf("this node cannot tell whether the cluster requires tokens: %w", err)
+	case err != nil && !isDiskTrusted:
+		return err
 	}
 	s.hasCurrentDisk.Store(true)
 	return nil
+}
+
+// ensureRecord writes an empty record of tokens if the map has none, so that the cluster also requires tokens once it runs without TLS.
+func (s *TokenStore) ensureRecord(ctx context.Context) error {
+	if s.index.Load().encoded != "" {
+		return nil
+	}
+	empty, err := json.Marshal(tokenRecord{FormatVersion: recordFormatVersion})
+	if err != nil {
+		return err
+	}
+	return s.cluster.UpdateRecord(ctx, recordKey, func(previous string) (string, error) { return cmp.Or(previous, string(empty)), nil })
 }
 
 // announceFirstToken returns nil once every node has saved the announcement. It precedes the token,

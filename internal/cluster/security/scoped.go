@@ -16,7 +16,10 @@ const maxScopedTokenCount = 100_000
 // AttachScopedTokens loads the node's scoped tokens, and serves its peers' calls about them. It must precede any other use of s.
 func (s *TokenStore) AttachScopedTokens(local *localnode.Process, loadMap func() *clustermap.Map) {
 	s.scoped = newScopedCopy(local, newGroupLog(local), loadMap)
+	s.isDiskTrusted = func() bool { return hasRecoveredReplica(local) }
 	saveProcedure.Serve(local.Endpoint, s.scoped.handleSave)
+	revocationsProcedure.Serve(local.Endpoint, s.scoped.handleRevocations)
+	restoreProcedure.Serve(local.Endpoint, s.scoped.handleRestore)
 }
 
 // readAllTokens is readCommittedTokens for the scoped tokens too.
@@ -67,6 +70,9 @@ func (s *TokenStore) CreateScoped(ctx context.Context, roles Roles, match []stri
 		return IssuedToken{}, errAdminTokenFirst
 	case s.scoped == nil || !s.scoped.isSupported():
 		return IssuedToken{}, refusef("a token with a scope needs cluster format %d; finish the upgrade of all nodes", topology.Format6)
+	}
+	if err := s.ensureRecord(ctx); err != nil {
+		return IssuedToken{}, err
 	}
 	secret, token := newToken(hash)
 	token.Roles, token.Match, token.Description = roles, match, description

@@ -49,6 +49,10 @@ type scopedCopy struct {
 	syncSemaphore    chan struct{}
 	startedSyncCount atomic.Uint64
 	finishedSync     uint64
+	// isCurrent says that the table has been confirmed since this process started.
+	isCurrent atomic.Bool
+	// restoredEpoch is the last epoch of the metadata group in which the table has included the restored log.
+	restoredEpoch atomic.Uint32
 
 	// saveMutex serializes saves, and guards the fields below.
 	saveMutex        sync.Mutex
@@ -123,6 +127,9 @@ func (c *scopedCopy) saveFile() error {
 	return nil
 }
 
+// hasEntries is countEntries() > 0 without the mutex, since each request of a cluster without tokens calls it.
+func (c *scopedCopy) hasEntries() bool { return c.changeCount.Load() > 0 }
+
 // isSupported reports whether the cluster may have scoped tokens, as far as the node's map tells.
 func (c *scopedCopy) isSupported() bool {
 	current := c.loadMap()
@@ -144,7 +151,7 @@ func (c *scopedCopy) synchronize(ctx context.Context) error {
 	if c.finishedSync > earlierCount {
 		return nil
 	}
-	number := c.startedSyncCount.Add(1)
+	number, startMap := c.startedSyncCount.Add(1), c.loadMap()
 	isLost, err := c.readLog(ctx, &c.scopedTable, &c.cursor)
 	if isLost {
 		err = c.restoreLog(ctx)
@@ -153,24 +160,31 @@ func (c *scopedCopy) synchronize(ctx context.Context) error {
 		return fmt.Errorf("reading the scoped tokens: %w", err)
 	}
 	c.finishedSync = number
+	if isLogRestored(startMap) && startMap.Epoch() == c.loadMap().Epoch() {
+		c.restoredEpoch.Store(startMap.Epoch())
+		c.isCurrent.Store(true)
+	}
 	return nil
 }
 
-// readLog merges the records after cursor into table, and advances cursor.
+// readLog merges the records after cursor into table, and advances cursor. It changes neither until it has
+// read the last page, because a token in an earlier page may be revoked in a later one.
 func (c *scopedCopy) readLog(ctx context.Context, table *scopedTable, cursor *atomic.Pointer[logCursor]) (isCursorLost bool, err error) {
-	for {
-		page, err := c.log.readPage(ctx, *cursor.Load())
-		if err != nil || page.IsCursorLost {
+	var unmerged scopedTable
+	page := logPage{Next: *cursor.Load(), HasMore: true}
+	for page.HasMore {
+		if page, err = c.log.readPage(ctx, page.Next); err != nil || page.IsCursorLost {
 			return err == nil, err
 		}
 		for _, state := range page.States {
-			table.mergeState(state)
-		}
-		cursor.Store(&page.Next)
-		if !page.HasMore {
-			return false, nil
+			unmerged.mergeState(state)
 		}
 	}
+	for _, entry := range unmerged.listEntries() {
+		table.mergeState(entry.scopedState)
+	}
+	cursor.Store(&page.Next)
+	return false, nil
 }
 
 // restoreLog appends the states that the log has lost, and reads those that the table lacks.

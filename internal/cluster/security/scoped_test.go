@@ -109,8 +109,8 @@ func TestScopedTokenNeedsFormat6AndStaysOutOfTheMap(t *testing.T) {
 	}
 	current.FormatVersion = topology.Format6
 	issued, err := store.CreateScoped(t.Context(), Read, []string{"power"}, "", "")
-	if err != nil || group.record != "" {
-		t.Fatalf("the error is %v and the map's record %q, expected neither", err, group.record)
+	if expected := `{"format_version":1,"tokens":null}`; err != nil || group.record != expected {
+		t.Fatalf("the error is %v and the map's record %q, expected no error and %s", err, group.record, expected)
 	}
 	if _, permitted, err := store.Authenticate(t.Context(), issued.Secret); err != nil || permitted.ContainsSeries(nil, "pitch") {
 		t.Errorf("the scope is %v with the error %v, expected one without pitch", permitted, err)
@@ -126,5 +126,41 @@ func TestScopedTokenNeedsFormat6AndStaysOutOfTheMap(t *testing.T) {
 	}
 	if _, err := store.CreateScoped(t.Context(), Read, []string{"power"}, "", ""); !rpc.IsRefusal(err) {
 		t.Errorf("a token past the limit gets %v, expected a refusal", err)
+	}
+}
+
+// truncatedLog fails after the first page.
+type truncatedLog struct{ *fakeLog }
+
+func (l truncatedLog) readPage(ctx context.Context, cursor logCursor) (logPage, error) {
+	if cursor.Position > 0 {
+		return logPage{}, errors.New("the metadata group has no leader")
+	}
+	return l.fakeLog.readPage(ctx, cursor)
+}
+
+func TestIncompleteReadOfTheLogRevivesNoToken(t *testing.T) {
+	log, current, disk := &fakeLog{}, &clustermap.Map{FormatVersion: topology.Format6}, memfs.New()
+	joined := newTestCopy(t, truncatedLog{log}, disk, current)
+	if err := log.appendStates(t.Context(), []scopedState{newTestState("revoked", time.Time{}), newRevocation("revoked")}); err != nil {
+		t.Fatal(err)
+	}
+	if syncErr, saveErr := joined.synchronize(t.Context()), joined.saveFile(); syncErr == nil || saveErr != nil {
+		t.Fatalf("synchronize returned %v and saveFile %v, expected only the first to fail", syncErr, saveErr)
+	}
+	for _, node := range []*scopedCopy{joined, newTestCopy(t, log, disk, current)} {
+		if entry := node.findEntry("revoked"); entry != nil && entry.isValid() {
+			t.Error("the revoked token is valid")
+		}
+	}
+}
+
+// Release 0.6.0 wrote no record of tokens for a scoped token.
+func TestScopedTokenWithoutARecordMakesTokensRequired(t *testing.T) {
+	store := (&fakeGroup{}).newStore(false)
+	store.scoped = newTestCopy(t, &fakeLog{}, memfs.New(), &clustermap.Map{FormatVersion: topology.Format6})
+	store.scoped.mergeState(newTestState("a", time.Time{}))
+	if !store.IsRequired() {
+		t.Error("IsRequired is false, expected true")
 	}
 }

@@ -37,9 +37,11 @@ type TokenStore struct {
 	isAnnounced atomic.Bool
 
 	// refresh brings the index up to every change that was committed before it started.
-	refresh, confirmation sharedCall
-	// hasCurrentDisk says that other nodes have confirmed the map since this process started.
+	refresh, confirmation, scopedConfirmation sharedCall
+	// hasCurrentDisk says that the map has been confirmed since this process started.
 	hasCurrentDisk atomic.Bool
+	// isDiskTrusted reports whether the node may rely on its own tokens if no other node answers.
+	isDiskTrusted func() bool
 }
 
 // tokenIndex is the immutable, decoded form of one version of the token record.
@@ -53,9 +55,10 @@ type tokenIndex struct {
 
 // NewTokenStore follows the tokens of cluster. hasCertificates says that the node runs with TLS.
 func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
-	s := &TokenStore{cluster: cluster, hasCertificates: hasCertificates}
+	s := &TokenStore{cluster: cluster, hasCertificates: hasCertificates, isDiskTrusted: func() bool { return false }}
 	s.refresh.function = s.readAllTokens
 	s.confirmation.function = s.runConfirmation
+	s.scopedConfirmation.function = s.runScopedConfirmation
 	s.index.Store(&tokenIndex{})
 	cluster.Subscribe(func(clusterMap *clustermap.Map) {
 		if encoded := clusterMap.Records[recordKey]; encoded != s.index.Load().encoded {
@@ -73,23 +76,36 @@ func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
 
 // IsRequired reports whether clients must authenticate: always with TLS, and otherwise from the first token on.
 // A false result holds only after Confirm.
-func (s *TokenStore) IsRequired() bool { return s.hasCertificates || s.index.Load().encoded != "" }
+func (s *TokenStore) IsRequired() bool {
+	return s.hasCertificates || s.index.Load().encoded != "" || s.scoped != nil && s.scoped.hasEntries()
+}
 
 // Authenticate returns the roles of a secret, and its scope, which may be nil. An error other than ErrInvalidToken
-// means that the node cannot check it now. A known secret needs no other node.
+// means that the node cannot check it now. Once the node has confirmed its disk, a known secret needs no other node.
 func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, *scope.Scope, error) {
-	token, scoped := s.lookUpSecret(secret)
+	token, scoped, confirmation := s.lookUpUnconfirmed(secret)
 	if token == nil && strings.HasPrefix(secret, secretPrefix) && len(secret) <= maxSecretBytes {
 		// The token may be newer than this node's copy, and clients discard their data on 401.
 		err := errors.Join(s.refresh.await(ctx), s.index.Load().err)
-		token, scoped = s.lookUpSecret(secret)
-		if token == nil && err != nil {
+		absenceErr := s.checkAbsence(secret) // Before the lookup, which then includes the restored tokens.
+		token, scoped, confirmation = s.lookUpUnconfirmed(secret)
+		if token == nil && err == nil {
+			err = absenceErr
+		}
+		if err != nil && (token == nil || confirmation != nil) {
 			return 0, nil, fmt.Errorf("this node cannot check the token yet: %w", err)
 		}
 	}
 	if token == nil || token.isExpired() {
 		return 0, nil, ErrInvalidToken
-	} else if scoped == nil {
+	}
+	if confirmation != nil {
+		if err := confirmation.await(ctx); err != nil {
+			return 0, nil, fmt.Errorf("this node cannot check the token yet, because its disk may precede a revocation: %w", err)
+		}
+		return s.Authenticate(ctx, secret)
+	}
+	if scoped == nil {
 		return token.Roles, nil, nil
 	}
 	permitted, err := scoped.loadScope()
@@ -136,5 +152,8 @@ func RedactSecrets(text string) string {
 // readCommittedTokens returns nil once the store has every change of the tokens that was acknowledged before the call.
 func (s *TokenStore) readCommittedTokens(ctx context.Context) error {
 	_, err := s.cluster.ReadMap(ctx, mapsync.Linearizable) // The subscription updates the index.
+	if err == nil {
+		s.hasCurrentDisk.Store(true)
+	}
 	return err
 }

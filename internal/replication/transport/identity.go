@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/sys/webguard"
 )
 
 const (
@@ -117,9 +118,9 @@ func (transport *Transport) buildHeader(local identity, to topology.NodeID) http
 
 // checkProtocol verifies that request comes from a node whose format versions are compatible with this node's.
 func (transport *Transport) checkProtocol(request *http.Request) error {
-	// After DNS rebinding, a web page can set the other headers but cannot remove this one.
-	if request.Header["Origin"] != nil {
-		return errors.New("request has an Origin header: a web page may not call the peer address")
+	// A node's GET is an upgrade. A page can request one only for a WebSocket, which has an Origin header.
+	if webguard.IsFromBrowser(request) || request.Method != http.MethodPost && request.Header["Upgrade"] == nil {
+		return errors.New("request is not from a node: a web page may not call the peer address")
 	}
 	text := request.Header.Get(versionHeader)
 	if version := parseVersion(text); version == 0 || version > topology.NewestFormat {
