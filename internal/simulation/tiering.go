@@ -72,6 +72,7 @@ func (s *simulation) enableTiering(after time.Duration) {
 func (p *process) addObjectOptions(options store.SharedOptions) store.SharedOptions {
 	if objects := p.node.s.objects; objects != nil {
 		options.ClusterID, options.MaxSegmentBytes = clusterID, objects.maxSegmentBytes
+		options.DiskID = p.node.machine + uint64(p.node.id)
 		options.Objects = &objectstoretest.Client{Bucket: &objects.bucket, Hook: p.checkObjectRequest}
 	}
 	return options

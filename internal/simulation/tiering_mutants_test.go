@@ -48,16 +48,16 @@ var tieringMutants = []mutant{
 		{"storage/store/tiering/collect.go", "c.findReplacement(ordinal).UploadSeconds < c.now.Add(-c.settings.Grace).Unix()", "ordinal >= 0"},
 	}},
 	{"deletion ignores an absent member", "simulation.TestSurvivorOfAForcedRecoveryFindsItsObjects", false, []substitution{
-		{"replication/replica/tiering.go", "return tiering.Stubs{}, false", "return tiering.Stubs{DurableIndex: math.MaxUint64}, true"},
+		{"replication/replica/tiering.go", "answerCount == len(peers)", "answerCount <= len(peers)"},
 	}},
 	{"deletion ignores the members' stubs", "simulation.TestFinalRollupsOutliveTheLeaderThatExpiredTheirReadings", false, []substitution{
 		{"storage/store/tiering/collect.go", " || hasStub || ", " || hasStub && false || "},
 	}},
 	{"deletion ignores published lists", "simulation.TestAnotherHistoryKeepsItsObjects", false, []substitution{
-		{"storage/store/tiering/collect.go", "isClaimed[getObjectName(listing)] = true", "isClaimed[getObjectName(listing)] = false"},
+		{"storage/store/tiering/claims.go", "c.claimedNames[getObjectName(listing)] = true", "c.claimedNames[getObjectName(listing)] = false"},
 	}},
 	{"list of another history expires", "simulation.TestAnotherHistoryKeepsItsObjects", false, []substitution{
-		{"storage/store/tiering/collect.go", "return !isKnown", "return !isKnown && false"},
+		{"storage/store/tiering/claims.go", "return !isKnown", "return !isKnown && false"},
 	}},
 	{"list expires by its reader's grace period", "simulation.TestCopyWithShortGracePeriodKeepsTheObjectsOfTheOriginal", false, []substitution{
 		{"storage/store/tiering/names.go", "w.Now().Add(settings.Grace).Unix()", "w.Now().Unix()"},

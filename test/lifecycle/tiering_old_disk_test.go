@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/apiclient"
@@ -79,10 +80,13 @@ func TestForcedRecoveryKeepsDiskOlderThanGracePeriod(t *testing.T) {
 	// The survivor gives the field index of abandoned to another field.
 	requireWrite(t, cluster, survivor, buildDay("abandoned", 5))
 	requireOutput(t, survivor, "backlog: 0 B", "tiering", "run")
-	for _, age := range []int{5, 4} { // Each object loses the first reading of each series.
-		start := computeMidnight(age)
-		requireOutput(t, survivor, "Deleted", "delete", "power", "--start", formatMidnight(age), "--end", start.Add(readingInterval).Format("2006-01-02T15:04:05.999Z"), "--confirm")
+	deleteFirstReadings := func() { // Each object loses the first reading of each series.
+		for _, age := range []int{5, 4} {
+			end := computeMidnight(age).Add(readingInterval).Format("2006-01-02T15:04:05.999Z")
+			requireOutput(t, survivor, "Deleted", "delete", "power", "--start", formatMidnight(age), "--end", end, "--confirm")
+		}
 	}
+	deleteFirstReadings()
 	waitUntilDeleted(cluster, directory, oldPaths)
 
 	cluster.KillAll()
@@ -100,6 +104,14 @@ func TestForcedRecoveryKeepsDiskOlderThanGracePeriod(t *testing.T) {
 	})
 	requireWrite(t, cluster, survivor, apiclient.WriteRequest{Body: buildLine("wind", 1, 3)})
 	cluster.StartStoppedNodes()
+	// The survivor's log lacks the deletion, so nothing is rebuilt until the operator repeats it.
+	cluster.WaitUntil("the status names the deletion", func() error {
+		if output, _ := survivor.Run("status"); !strings.Contains(output, "repeat that deletion") {
+			return fmt.Errorf("the status is %s", output)
+		}
+		return nil
+	})
+	deleteFirstReadings()
 	const expectedCount = 2 * turbineCount * (readingsPerDay - 1)
 	requireOutput(t, survivor, "", "status", "--wait", harness.Timeout.String())
 	for _, reader := range cluster.Nodes {

@@ -80,8 +80,8 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 		return h.sender.prepareDescribeMarkers(g, topology.LogIndex(arguments[0]), arguments[1:])
 	case kind == callDescribeCopy && len(arguments) == 1:
 		return h.sender.prepareDescribeCopy(g, topology.LogIndex(arguments[0]))
-	case kind == callListStubs && len(arguments) == 0:
-		return g.prepareListStubs(), nil
+	case kind == callListStubs && len(arguments) <= 1: // The argument needs topology.Format7.
+		return g.prepareListStubs(len(arguments) == 1), nil
 	case kind == callRead && len(arguments) == 5:
 		return h.sender.prepareRead(g, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4])
 	case kind == callDigest && len(arguments) == 1:

@@ -73,7 +73,7 @@ func (t *tieringScheduler) startJob(g *group) {
 		Random: [2]uint64{t.options.Random.Uint64(), t.options.Random.Uint64()},
 	}
 	if g.core.IsReady() && t.options.Format.Allows(topology.Format6) {
-		request.Term, request.ListMemberStubs = g.core.Term(), t.prepareMemberCalls(g)
+		request.Term, request.Peers, request.ListMemberStubs = g.core.Term(), g.listPeers(), t.prepareMemberCalls(g)
 		request.HasPendingListing = state.proposedTerm == request.Term && state.proposedIndex > g.core.Applied() || g.store.HasUnflushedListing()
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
@@ -107,31 +107,45 @@ func (t *tieringScheduler) startJob(g *group) {
 // prepareMemberCalls returns tiering.Request.ListMemberStubs for the present members. One that joins later receives only their stubs.
 func (t *tieringScheduler) prepareMemberCalls(g *group) func(context.Context) (tiering.Stubs, bool) {
 	peers, epoch := g.listPeers(), consensus.EpochOf(g.core.Term())
+	call, needsDiskID := encodeCall(callListStubs, g.shard), t.options.Format.Allows(topology.Format7)
+	if needsDiskID {
+		call = encodeCall(callListStubs, g.shard, 1)
+	}
 	return func(ctx context.Context) (_ tiering.Stubs, isComplete bool) {
-		stubs := tiering.Stubs{DurableIndex: math.MaxUint64}
+		stubs, answerCount := tiering.Stubs{DurableIndex: math.MaxUint64}, 0
 		ctx, cancel := context.WithTimeout(ctx, firstRepairTimeout)
 		defer cancel()
 		for _, peer := range peers {
-			reply, err := t.env.Call(ctx, peer.Node(), encodeCall(callListStubs, g.shard))
+			reply, err := t.env.Call(ctx, peer.Node(), call)
 			decoder := wire.NewDecoder(reply)
 			isMember := topology.ReplicaID(decoder.Uvarint()) == peer && consensus.EpochOf(topology.Term(decoder.Uvarint())) == epoch
-			stubs.DurableIndex = min(stubs.DurableIndex, topology.LogIndex(decoder.Uvarint()))
+			durableIndex := topology.LogIndex(decoder.Uvarint())
+			var values []uint64
 			for decoder.Len() > 0 {
-				stubs.URLHashes = append(stubs.URLHashes, decoder.Uvarint())
+				values = append(values, decoder.Uvarint())
 			}
-			if err != nil || !isMember || decoder.Err() != nil {
-				return tiering.Stubs{}, false
+			if err != nil || !isMember || decoder.Err() != nil || needsDiskID && len(values) == 0 {
+				continue
 			}
+			if needsDiskID {
+				stubs.DiskIDs, values = append(stubs.DiskIDs, values[0]), values[1:]
+			}
+			stubs.DurableIndex, stubs.URLHashes = min(stubs.DurableIndex, durableIndex), append(stubs.URLHashes, values...)
+			answerCount++
 		}
-		return stubs, true
+		return stubs, answerCount == len(peers)
 	}
 }
 
-func (g *group) prepareListStubs() Reply {
+func (g *group) prepareListStubs(needsDiskID bool) Reply {
 	header := wire.AppendUvarints(nil, uint64(g.core.ID()), uint64(g.core.Term()))
 	return func(context.Context) ([]byte, error) {
 		stubs := g.store.ListStubs()
-		return wire.AppendUvarints(binary.AppendUvarint(header, uint64(stubs.DurableIndex)), stubs.URLHashes...), nil
+		reply := binary.AppendUvarint(header, uint64(stubs.DurableIndex))
+		if needsDiskID {
+			reply = wire.AppendUvarints(reply, stubs.DiskIDs...)
+		}
+		return wire.AppendUvarints(reply, stubs.URLHashes...), nil
 	}
 }
 

@@ -14,6 +14,12 @@ const (
 	StubBodySuffix = ".stub"
 )
 
+// The flags of a listing's optional fields.
+const (
+	listingHasRestored = 1 << iota
+	listingHasTimes
+)
+
 // Content identifies the bytes of an object.
 type Content struct {
 	Size int64
@@ -37,6 +43,8 @@ type Listing struct {
 	RebuiltTimes TimeSet
 	// Restored is nil, unless the object is a backup's file. It then replaces the term and the membership in the object's footer.
 	Restored *Position
+	// Times is nil, or bounds the object's timestamps. It needs topology.Format7.
+	Times *row.TimeRange
 
 	// tailOffset is the offset in the object's payload from which the stub holds everything.
 	tailOffset int64
@@ -71,8 +79,12 @@ func (l *Listing) Append(dst []byte) []byte {
 		dst = append(binary.AppendUvarint(dst, uint64(content.Size)), content.Hash[:]...)
 	}
 	dst = l.RebuiltTimes.Append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(l.tailOffset)), uint64(l.tableOffset)))
-	if dst = binary.AppendUvarint(dst, toFlag(l.Restored != nil)); l.Restored != nil {
+	dst = binary.AppendUvarint(dst, toFlag(l.Restored != nil)*listingHasRestored|toFlag(l.Times != nil)*listingHasTimes)
+	if l.Restored != nil {
 		dst = l.Restored.Append(dst)
+	}
+	if l.Times != nil {
+		dst = AppendTimeRange(dst, *l.Times)
 	}
 	return dst
 }
@@ -106,8 +118,12 @@ func (p *Parser) Listing() *Listing {
 	}
 	listing.tailOffset, listing.tableOffset = p.Bounded(computePayloadSize(listing.Object.Size)), p.Bounded(listing.StubBody.Size)
 	listing.RebuiltTimes = p.TimeSet()
-	if p.Bounded(1) == 1 {
+	flags := p.Bounded(listingHasRestored | listingHasTimes)
+	if flags&listingHasRestored != 0 {
 		listing.Restored = new(p.Position())
+	}
+	if flags&listingHasTimes != 0 {
+		listing.Times = new(p.TimeRange())
 	}
 	if listing.First == 0 || listing.First > listing.Last || listing.Restored != nil && listing.Restored.Index != listing.Last {
 		p.fail()

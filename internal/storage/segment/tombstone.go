@@ -106,7 +106,18 @@ func (f *File) ReadTombstones() ([]*Tombstone, error) {
 	if err != nil {
 		return nil, err
 	}
-	var tombstones []*Tombstone
+	tombstones, err := DecodeTombstones(encoded)
+	if err != nil {
+		return nil, f.ReportCorruption(err)
+	}
+	return tombstones, nil
+}
+
+// EncodeTombstones returns the encoding of tombstones in a segment.
+func EncodeTombstones(tombstones []*Tombstone) []byte { return appendTombstones(nil, tombstones) }
+
+// DecodeTombstones reverses EncodeTombstones.
+func DecodeTombstones(encoded []byte) (tombstones []*Tombstone, err error) {
 	parser := NewParser(encoded)
 	for parser.remaining() > 0 {
 		tombstone := &Tombstone{Index: parser.LogIndex(), Times: parser.TimeRange(), Floor: parser.Varint()}
@@ -123,8 +134,5 @@ func (f *File) ReadTombstones() ([]*Tombstone, error) {
 		}
 		tombstones = append(tombstones, tombstone)
 	}
-	if err := parser.Finish("tombstone list"); err != nil {
-		return nil, f.ReportCorruption(err)
-	}
-	return tombstones, nil
+	return tombstones, parser.Finish("tombstone list")
 }

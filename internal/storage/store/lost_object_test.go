@@ -22,7 +22,7 @@ func TestLostObjectIsReplacedAfterSeveralDeletions(t *testing.T) {
 	t.Parallel()
 	r := newTieredReplica(t)
 	lost := r.writeDays(0, 1, "t1")
-	r = r.copyDisk() // Nothing is cached.
+	r = r.copyDisk(r.diskID) // Nothing is cached.
 	r.objects.Bucket.Set(lost.ObjectURL(), nil)
 	r.runJobs(time.Hour)
 	r.writeDays(2, 3, "t1")

@@ -46,6 +46,7 @@ type SharedOptions struct {
 	// ClusterID names the cluster's objects in Objects. Default: no object is read or written.
 	ClusterID string
 	Objects   objectstore.Store
+	DiskID    uint64 // See tiering.Node.
 	// PrefetchesObjects lets readers fetch objects ahead, on goroutines of their own.
 	PrefetchesObjects bool
 
@@ -158,7 +159,7 @@ func NewShared(options SharedOptions) *Shared {
 	// No class is charged for idle workspaces, so on a small node they must be small.
 	idleBytes := int(min(maxIdleBytes, options.Memory.LimitBytes(memory.Maintenance)/2))
 	shared.flushWorkspaces.limitBytes, shared.mergeWorkspaces.limitBytes = idleBytes, idleBytes
-	shared.tiering.Store, shared.tiering.ClusterID = options.Objects, options.ClusterID
+	shared.tiering.Store, shared.tiering.ClusterID, shared.tiering.DiskID = options.Objects, options.ClusterID, options.DiskID
 	shared.cache.UseObjectStore(options.Objects, options.PrefetchesObjects)
 	shared.recent = dedup.NewRecentTable(options.Now, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)
 	return shared

@@ -32,6 +32,9 @@ type tieredReplica struct {
 	now     *time.Time
 	random  *rand.Rand
 	term    topology.Term
+	// diskID is that of this replica, and peerDiskIDs are those of members that need no object.
+	diskID      uint64
+	peerDiskIDs []uint64
 }
 
 func newTieredReplica(t *testing.T) *tieredReplica {
@@ -44,14 +47,14 @@ func newTieredReplica(t *testing.T) *tieredReplica {
 }
 
 func (r *tieredReplica) openStore() {
-	r.testReplica = openReplica(r.t, r.disk, SharedOptions{ClusterID: tieredClusterID, Objects: r.objects, Now: func() time.Time { return *r.now }})
+	r.testReplica = openReplica(r.t, r.disk, SharedOptions{ClusterID: tieredClusterID, Objects: r.objects, DiskID: r.diskID, Now: func() time.Time { return *r.now }})
 	r.setLocation(tieredLocation)
 }
 
-// copyDisk returns a replica in the next term, on a copy of the present files.
-func (r *tieredReplica) copyDisk() *tieredReplica {
+// copyDisk returns a replica in the next term, on a copy of the present files. The same diskID stands for a restart, or a rollback of that disk.
+func (r *tieredReplica) copyDisk(diskID uint64) *tieredReplica {
 	copied := *r
-	copied.disk, copied.term = r.disk.Clone(), r.term+1
+	copied.disk, copied.diskID, copied.term = r.disk.Clone(), diskID, r.term+1
 	copied.openStore()
 	return &copied
 }
@@ -71,7 +74,9 @@ func (r *tieredReplica) runJobs(duration time.Duration) {
 		}
 		command, hasWorked, _ := r.RunTiering(r.t.Context(), tiering.Request{
 			Term: r.term, Random: [2]uint64{r.random.Uint64(), r.random.Uint64()}, ForcedIndex: r.findWrittenIndex(),
-			ListMemberStubs: func(context.Context) (tiering.Stubs, bool) { return tiering.Stubs{DurableIndex: math.MaxUint64}, true },
+			ListMemberStubs: func(context.Context) (tiering.Stubs, bool) {
+				return tiering.Stubs{DurableIndex: math.MaxUint64, DiskIDs: r.peerDiskIDs}, true
+			},
 		})
 		if command != nil {
 			r.applyNext(command)

@@ -3,11 +3,18 @@ package store
 import (
 	"context"
 	"errors"
+	"regexp"
 	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
@@ -125,8 +132,32 @@ func (s *Store) initializeTiering() {
 		_, err := s.readMetadata(stored)
 		return err
 	}
+	s.tiering.FormatSelectors = s.formatSelectors
 	m.policy.CanMerge, m.policy.KeepsEmptyTail = s.tiering.CanMerge, s.tiering.IsActive
 	s.tiering.Policy = m.policy
+}
+
+// formatSelectors implements tiering.Worker.FormatSelectors.
+func (s *Store) formatSelectors(set series.Set) (_ string, omittedCount int) {
+	var selectors []string
+	names := s.catalog.Load()
+	names.VisitSet(set, func(selection catalog.Selection) bool {
+		if len(selectors) >= maxRemedyRanges {
+			omittedCount += len(selection.Fields)
+			return true
+		}
+		selector := formatExactSelector(names, selection.Source)
+		if len(selection.Fields) < names.FieldCount(selection.Source) {
+			var patterns []string
+			for _, field := range selection.Fields {
+				patterns = append(patterns, regexp.QuoteMeta(names.FieldName(selection.Source, field)))
+			}
+			selector = "{" + labels.MustNewMatcher(labels.MatchRegexp, row.FieldLabel, strings.Join(patterns, "|")).String() + "," + selector[1:]
+		}
+		selectors = append(selectors, "'"+strings.ReplaceAll(selector, "'", `'\''`)+"'")
+		return true
+	})
+	return strings.Join(selectors, " "), omittedCount
 }
 
 // CanInstallStub reports whether Merge would work on the install of a fetched stub.

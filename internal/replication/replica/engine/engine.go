@@ -121,7 +121,7 @@ func Start(config Config) (*Engine, error) {
 		shared: store.NewShared(store.SharedOptions{
 			Memory: config.Memory, Queue: config.Queue, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
 			MaxOpenFiles: computeMaxOpenFiles(), Disk: config.Disk, HasCompleteOmissions: config.HasCompleteOmissions,
-			ClusterID: config.ClusterID, Objects: config.Objects, PrefetchesObjects: true,
+			ClusterID: config.ClusterID, Objects: config.Objects, DiskID: identifyDisk(config.Machine, config.Directory), PrefetchesObjects: true,
 		}),
 		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}

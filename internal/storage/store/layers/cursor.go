@@ -33,6 +33,9 @@ func (c *cursor) reset(reader *Reader, source *fragment, field row.FieldIndex, t
 	c.Field = field
 	c.Times = times
 	c.Deleted = reader.AppendDeleted(c.Deleted[:0], field, source.cleanedIndex)
+	if source.isSubstitute {
+		c.Deleted = append(c.Deleted, segment.Before(source.times.Min), segment.After(source.times.Max))
+	}
 	c.Timestamps = nil
 	c.done = false
 	c.nextBlock = 0

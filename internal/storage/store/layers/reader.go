@@ -18,11 +18,12 @@ import (
 
 // Reader reads the layers on one goroutine, one source at a time. Its zero value is ready for Attach.
 type Reader struct {
-	state            State
-	hasReadLayers    bool
-	decoder          segment.Decoder
-	segmentReaders   []*segment.Reader       // By rank; nil until first used.
-	overlappingRanks map[row.TimeRange][]int // The results of listOverlappingRanks.
+	state             State
+	hasReadLayers     bool
+	decoder           segment.Decoder
+	segmentReaders    []*segment.Reader // By rank; nil until first used.
+	substituteReaders map[*segment.File]*segment.Reader
+	overlappingRanks  map[row.TimeRange][]int // The results of listOverlappingRanks.
 
 	// The current source.
 	source     row.SourceID
@@ -80,6 +81,7 @@ func (r *Reader) Detach() {
 			current.pending.view = nil
 		}
 	}
+	r.substituteReaders = nil
 	r.headers.Trim()
 	clear(r.overlappingRanks)
 	r.mergedOutput = nil
@@ -113,6 +115,8 @@ type fragment struct {
 
 	reader *segment.Reader // Nil for a memtable.
 	index  segment.SourceIndex
+	// isSubstitute means that reader has the substitute of a lost object, whose readings outside times do not count.
+	isSubstitute bool
 	// These fields are used only for a memtable.
 	blocks     []segment.Block
 	blockBytes int // The capacity of blocks.
@@ -175,7 +179,7 @@ func (r *Reader) addFragment(rank int, times row.TimeRange, cleanedIndex topolog
 	added.times = times
 	added.cleanedIndex = cleanedIndex
 	added.isMerged = false
-	added.reader = nil
+	added.reader, added.isSubstitute = nil, false
 	added.blocks = added.blocks[:0]
 	return added
 }
@@ -201,6 +205,14 @@ func (r *Reader) addSegmentFragment(rank int, times row.TimeRange) (*fragment, e
 			r.lazyRanks = map[int]bool{}
 		}
 		r.lazyRanks[rank] = true
+	}
+	if substitute := stored.Substitute(); substitute != nil {
+		if rank < r.lazyRankCount { // The fragment also serves later reads of other times.
+			times = row.AllTime
+		}
+		if bounds := segment.Intersect(entry.Times, stored.BoundsOf(r.source)); substitute.CanServe(r.source, r.Fields(), segment.Intersect(times, bounds)) {
+			return r.redirectFragment(added, substitute, bounds)
+		}
 	}
 	return added, reader.ReadIndex(&added.index, entry)
 }

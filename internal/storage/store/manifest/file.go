@@ -20,6 +20,8 @@ type StoredFile struct {
 	// CleanedIndex is at least Last.Index. No tombstone up to it hides data in the file.
 	CleanedIndex atomicIndex
 	references   int // Versions and pins, under Options.Mutex.
+	// referencedFiles are released with this one. Options.Mutex guards them.
+	referencedFiles []*StoredFile
 }
 
 // atomicIndex is a log index that is safe for concurrent use.
@@ -39,6 +41,7 @@ type Segment struct {
 
 	// AffectingIndex is a log index up to which some pending tombstone is known to hide data of a stub.
 	AffectingIndex atomicIndex
+	substitute     atomic.Pointer[Substitute]
 
 	FailedCleanup atomic.Pointer[CleanupScope] // Set if a rewrite with that scope has met the segment's damage.
 }

@@ -276,6 +276,9 @@ func (s *VersionSet) releaseFile(stored *StoredFile) {
 	stored.references--
 	if stored.references == 0 {
 		s.obsolete = append(s.obsolete, stored)
+		for _, referenced := range stored.referencedFiles {
+			s.releaseFile(referenced)
+		}
 	}
 }
 

@@ -2,28 +2,75 @@ package merge
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/series"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 )
 
 // Rebuild is Write for the stub lost, with the blocks of the stub substitute, whose log range contains that of lost. The log may
-// differ after that range, so the result has only the series of lost, within their time ranges there. The corrections and deletions
-// that substitute reflects are in it too.
+// differ after that range, so the result has only the series of lost, within their time ranges there. It differs from lost in the
+// results of FindConflicts.
 func (r *Runner) Rebuild(ctx context.Context, current *manifest.Version, lost, substitute *manifest.Segment) (*manifest.Segment, error) {
 	job := &job{runner: r, effort: codec.Compact, version: current, inputs: []*manifest.Segment{lost}, floors: current.ChoosePurgeFloors(), substitute: substitute}
-	// The final rollups of those days would otherwise be computed from no readings.
-	expired := segment.Intersect(segment.From(job.floors.Readings), segment.Before(substitute.PurgedFloors.Readings))
-	if missing := segment.Intersect(expired, segment.Union(lost.Times, lost.ArchiveTimes)); missing.Min <= missing.Max {
-		return nil, fmt.Errorf("it lacks the readings before %s, which have not expired here; set the retention period again, or delete them",
-			segment.FormatTimestamp(substitute.PurgedFloors.Readings))
-	}
 	return job.createSegment(ctx, diskspace.Optional)
+}
+
+// IsScopeCurrent reports whether FindConflicts would leave the conflicts of a lost object's substitute unchanged.
+func IsScopeCurrent(current *manifest.Version, lost *manifest.Segment, substitute *manifest.Substitute) bool {
+	return substitute.Scope == findCleanupScope(current, lost)
+}
+
+// FindConflicts returns the parts of differences in which the stub lost may have readings that a rewrite would keep. It reads no object.
+// Expired readings count until final rollups replace them, since those would otherwise be computed from no readings.
+func (r *Runner) FindConflicts(current *manifest.Version, lost *manifest.Segment, differences []manifest.Difference,
+) (conflicts []manifest.Difference, scope manifest.CleanupScope, err error) {
+	job := &job{runner: r, version: current, floors: current.ChoosePurgeFloors(), names: r.LoadCatalog()}
+	if job.keep, err = keep.Decode(current.Keep); err != nil {
+		return nil, scope, err
+	}
+	for _, difference := range differences {
+		conflicts = append(conflicts, manifest.Difference{Tombstone: &segment.Tombstone{Times: segment.NoTime}, Kind: difference.Kind})
+	}
+	var stream segmentStream
+	for stream.reset(job, lost, new(segment.Decoder)); ; stream.entries = stream.entries[1:] {
+		if err := stream.loadDirectory(); err != nil || len(stream.entries) == 0 {
+			return slices.DeleteFunc(conflicts, func(conflict manifest.Difference) bool { return len(conflict.Series) == 0 }), findCleanupScope(current, lost), err
+		}
+		stream.source = stream.entries[0].Source
+		if err := stream.loadFields(); err != nil {
+			return nil, scope, err
+		}
+		for index, difference := range differences {
+			stream.addConflict(conflicts[index], difference, segment.Intersect(stream.entries[0].Times, lost.BoundsOf(stream.source)))
+		}
+	}
+}
+
+// addConflict extends conflict by the fields of the current source that have visible readings in difference, within bounds.
+func (s *segmentStream) addConflict(conflict, difference manifest.Difference, bounds row.TimeRange) {
+	times := segment.Intersect(difference.TimesOf(s.source), bounds)
+	if times.Min > times.Max {
+		return
+	}
+	if s.floor = s.job.findSourceFloor(s.source); difference.Kind == manifest.DifferenceExpiry { // The other history has spared the kept series too.
+		s.floor = s.job.floors.Readings
+	}
+	var fields []row.FieldIndex
+	for _, last := range s.fields {
+		if difference.HasSeries(s.source, last.Field) && !s.isFieldHidden(last, times) {
+			fields = append(fields, last.Field)
+		}
+	}
+	if len(fields) > 0 {
+		conflict.Series = conflict.Series.Union(series.Set{}.AddFields(s.source&^segment.ArchiveSource, fields))
+		conflict.Times = segment.Union(conflict.Times, times)
+	}
 }
 
 // substituteReader reads the blocks of Rebuild.

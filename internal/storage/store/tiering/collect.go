@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -32,9 +33,14 @@ const (
 //  1. The list has it, or had it within the grace period. Running queries and backups may then still read it.
 //  2. A member of the group has its stub, or has yet to learn of its replacement. That member may lack the replacement's final rollups, and may survive a forced recovery.
 //  3. Another published list has it. That is how another history of the shard keeps its objects: the survivor of a forced recovery,
-//     or a copy of the cluster on old disks. A list expires after its publisher's grace period, unless it has an object that this log never had.
+//     or a copy of the cluster on old disks. A list expires after its publisher's grace period, unless it has an object that this log
+//     never had, or is of other disks. Such a list also keeps the objects that it shows as replaced.
 //  4. It was never listed, and is of a later term or of another epoch. Its listing may yet commit.
 //  5. Its uploader's grace period has not passed. That uploader may be of another history, and has yet to publish it.
+//  6. A list of other disks exists, and the object was not uploaded from one of ours. That list may be older than the object.
+//
+// A copy of the cluster has the same log as the original, so only the disks tell them apart. Ours are those of the members, and all
+// those in a list that has one of ours. Each leader thus inherits the former members from its predecessor's list.
 //
 // An object is identified by its name, which is unique. Several URLs may lead to the same storage.
 //
@@ -48,20 +54,38 @@ type collection struct {
 	// history is that of current.Objects. ordinals maps the names of its objects to their last listings.
 	history      []*segment.Listing
 	ordinals     map[string]int
-	directories  []string // The present one, and those of history.
+	directories  []string             // The present one, and those of history.
+	tombstones   []*segment.Tombstone // Those of this replica's list.
 	removalCount int
+	// listMemberStubs is Request.ListMemberStubs, and asks only once.
+	listMemberStubs func() (_ Stubs, isComplete bool)
+	// claimedNames are those of the objects that rule 3 keeps. hasListOfOtherDisks enables rule 6.
+	claimedNames        map[string]bool
+	hasListOfOtherDisks bool
 }
+
+// directoryScan holds the files of one directory, without the list that this replica has published there.
+type directoryScan struct {
+	url         string
+	objectFiles []string
+	lists       map[string]*publishedList // By file name.
+	// hasListedObject is false for an earlier location that the operator may have removed.
+	hasListedObject, isPresent bool
+}
+
+func (d *directoryScan) isInUse() bool { return d.hasListedObject || d.isPresent }
 
 // Stubs describes the objects that some replicas use, or may come to use.
 type Stubs struct {
 	// DurableIndex is the least of the replicas. They fetch no stub whose listing was replaced by then.
 	DurableIndex topology.LogIndex
 	URLHashes    []uint64
+	DiskIDs      []uint64 // See Node.DiskID.
 }
 
 // ListStubs returns the stubs of current, and the one that waits for its install.
 func (w *Worker) ListStubs(current *manifest.Version) Stubs {
-	stubs := Stubs{DurableIndex: current.Durable.Index}
+	stubs := Stubs{DurableIndex: current.Durable.Index, DiskIDs: []uint64{w.Node.DiskID}}
 	for _, stored := range append(slices.Clip(current.Segments), w.fetched.Load()) {
 		if stored != nil && stored.IsStub() {
 			stubs.URLHashes = append(stubs.URLHashes, xxh3.HashString(stored.Listing.URL))
@@ -71,22 +95,25 @@ func (w *Worker) ListStubs(current *manifest.Version) Stubs {
 }
 
 func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, settings Settings) job {
-	if w.Now().Before(w.collectTime) && w.collectTerm == request.Term && w.collectSettings == settings || w.isDelayed(collectJobName) {
+	isUnchanged := w.collectTerm == request.Term && w.collectSettings == settings && slices.Equal(w.collectPeers, request.Peers)
+	if w.Now().Before(w.collectTime) && isUnchanged || w.isDelayed(collectJobName) {
 		return nil
 	}
 	return func(ctx context.Context) (*segment.Listing, error) {
-		c := &collection{Worker: w, current: current, request: request, settings: settings, now: w.Now(), history: current.Objects.History, ordinals: map[string]int{}}
+		c := &collection{Worker: w, current: current, request: request, settings: settings, now: w.Now(), history: current.Objects.History, ordinals: map[string]int{}, claimedNames: map[string]bool{}}
+		c.listMemberStubs = sync.OnceValues(func() (Stubs, bool) { return request.ListMemberStubs(ctx) })
 		if err := c.collectDirectories(ctx); err != nil {
 			return nil, fmt.Errorf("delete unused objects: %w", err)
 		}
 		if c.removalCount < maxRemovalCount {
-			w.collectSettings = settings
+			w.collectSettings, w.collectPeers = settings, request.Peers
 			w.collectTime, w.collectTerm = w.Now().Add(min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))), request.Term
 		}
 		return nil, nil
 	}
 }
 
+// collectDirectories publishes before it reads, so of two histories that collect at once, one sees the other's list.
 func (c *collection) collectDirectories(ctx context.Context) (err error) {
 	if c.published == nil {
 		c.published = map[string]publication{}
@@ -98,48 +125,79 @@ func (c *collection) collectDirectories(ctx context.Context) (err error) {
 		c.ordinals[name], hasListedObject[directory] = ordinal, hasListedObject[directory] || c.current.Objects.FindListing(listing.URL) != nil
 	}
 	c.directories = slices.Sorted(maps.Keys(hasListedObject))
+	if c.allowsFormat7() {
+		if c.tombstones, err = listReflectedTombstones(c.current); err != nil {
+			return err
+		}
+		members, _ := c.listMemberStubs()
+		c.addOwnDisks(append(members.DiskIDs, c.Node.DiskID))
+	}
+	var scans []*directoryScan
 	for _, directory := range c.directories {
-		// The operator may have removed an earlier location that holds no listed object.
-		if failure := c.collectDirectory(ctx, directory, hasListedObject[directory]); directory == present || hasListedObject[directory] {
+		scan := &directoryScan{url: directory, hasListedObject: hasListedObject[directory], isPresent: directory == present}
+		if failure := c.scanDirectory(ctx, scan); failure == nil {
+			scans = append(scans, scan)
+		} else if scan.isInUse() {
+			err = errors.Join(err, failure)
+		}
+	}
+	c.inheritDisks(scans)
+	c.addClaims(scans)
+	for _, scan := range scans {
+		if failure := c.collectDirectory(ctx, scan); scan.isInUse() {
 			err = errors.Join(err, failure)
 		}
 	}
 	return err
 }
 
-// collectDirectory publishes before it reads, so of two histories that collect at once, one sees the other's list.
-func (c *collection) collectDirectory(ctx context.Context, directory string, hasListedObject bool) error {
-	clusterDirectory, _ := splitURL(directory)
+func (c *collection) scanDirectory(ctx context.Context, scan *directoryScan) error {
+	clusterDirectory, _ := splitURL(scan.url)
 	location, _ := splitURL(clusterDirectory)
 	if err := c.checkMarker(ctx, location); err != nil {
 		return err
 	}
-	if err := c.publishList(ctx, directory, hasListedObject); err != nil {
+	if err := c.publishList(ctx, scan); err != nil {
 		return err
 	}
-	fileNames, err := c.Node.Store.List(ctx, directory)
+	fileNames, err := c.Node.Store.List(ctx, scan.url)
 	if err != nil {
 		return err
 	}
-	var unused []string
-	isClaimed := map[string]bool{}
+	scan.lists = map[string]*publishedList{}
 	for _, fileName := range fileNames {
-		name, isValid := parseObjectName(fileName)
-		switch {
-		case !isValid || fileName == c.published[directory].fileName:
+		switch _, isValid := parseObjectName(fileName); {
+		case !isValid || fileName == c.published[scan.url].fileName:
 		case strings.HasSuffix(fileName, listSuffix):
-			if err := c.addClaims(ctx, directory, fileName, isClaimed); err != nil {
+			if scan.lists[fileName], err = c.readList(ctx, scan.url, fileName); err != nil {
 				return err
 			}
-		case c.isUnused(name):
-			unused = append(unused, fileName)
+		default:
+			scan.objectFiles = append(scan.objectFiles, fileName)
 		}
 	}
-	unused = slices.DeleteFunc(unused, func(fileName string) bool { return isClaimed[removeSuffixes(fileName)] })
+	return nil
+}
+
+func (c *collection) collectDirectory(ctx context.Context, scan *directoryScan) error {
+	if err := c.publishList(ctx, scan); err != nil { // It must have the inherited disks before their lists are removed.
+		return err
+	}
+	for _, fileName := range slices.Sorted(maps.Keys(scan.lists)) {
+		if c.hasExpired(fileName, scan.lists[fileName]) {
+			if err := c.Node.Store.Remove(ctx, scan.url+"/"+fileName); err != nil {
+				return err
+			}
+		}
+	}
+	unused := slices.DeleteFunc(scan.objectFiles, func(fileName string) bool {
+		name, _ := parseObjectName(fileName) // scanDirectory has checked it.
+		return c.claimedNames[name.String()] || c.hasListOfOtherDisks && !c.isOwnDisk(name.diskID) || !c.isUnused(name)
+	})
 	if len(unused) == 0 {
 		return nil
 	}
-	return c.removeObjects(ctx, directory, unused)
+	return c.removeObjects(ctx, scan.url, unused)
 }
 
 func removeSuffixes(fileName string) string {
@@ -147,44 +205,27 @@ func removeSuffixes(fileName string) string {
 	return stem
 }
 
-// publishList publishes nothing in a directory without listed objects, so that one that was given up ends empty.
-func (c *collection) publishList(ctx context.Context, directory string, hasListedObject bool) (err error) {
-	encoded, previous := segment.AppendListings(nil, c.history), c.published[directory]
+// publishList publishes nothing in a directory that is not in use, so that one that was given up ends empty. In the present one, a list precedes
+// the first upload, so that a copy of the cluster always finds one.
+func (c *collection) publishList(ctx context.Context, scan *directoryScan) (err error) {
+	list := publishedList{history: c.history, diskIDs: c.ownDiskIDs, tombstones: c.tombstones, rollupsFloor: c.current.Floors.Rollups}
+	encoded, previous := list.encode(), c.published[scan.url]
 	next := publication{hash: xxh3.Hash128(encoded).Bytes(), time: c.now, grace: c.settings.Grace}
-	if previous.hash == next.hash && previous.grace == next.grace && c.now.Sub(previous.time) < next.grace/publicationsPerGrace {
+	if previous.hash == next.hash && previous.grace == next.grace && c.now.Sub(previous.time) < next.grace/publicationsPerGrace && (previous.fileName != "") == scan.isInUse() {
 		return nil
 	}
-	if hasListedObject {
-		if next.fileName, err = c.putList(ctx, directory, c.newObjectName(c.request, c.settings), encoded); err != nil {
+	if scan.isInUse() {
+		name := c.newObjectName(c.request, c.settings)
+		name.random ^= xxh3.HashString(scan.url) // Two URLs of one directory must not share a list.
+		if next.fileName, err = c.putList(ctx, scan.url, name, encoded); err != nil {
 			return err
 		}
 	}
-	c.published[directory] = next
-	if previous.fileName == "" {
+	c.published[scan.url] = next
+	if previous.fileName == "" || previous.fileName == next.fileName {
 		return nil
 	}
-	return c.Node.Store.Remove(ctx, directory+"/"+previous.fileName)
-}
-
-// addClaims adds the names of the listed objects in another published list to isClaimed, or removes that list if it has expired.
-func (c *collection) addClaims(ctx context.Context, directory, fileName string, isClaimed map[string]bool) error {
-	listName, _ := parseObjectName(fileName) // The caller has checked it.
-	history, err := c.readList(ctx, directory, fileName)
-	if err != nil {
-		return err
-	}
-	isOfOtherHistory := consensus.EpochOf(listName.term) > consensus.EpochOf(c.request.Term) || slices.ContainsFunc(history, func(listing *segment.Listing) bool {
-		_, isKnown := c.ordinals[getObjectName(listing)]
-		return !isKnown
-	})
-	if !isOfOtherHistory && listName.expirySeconds < c.now.Unix() {
-		return c.Node.Store.Remove(ctx, directory+"/"+fileName)
-	}
-	listings, _ := manifest.SelectUnreplaced(history)
-	for _, listing := range listings {
-		isClaimed[getObjectName(listing)] = true
-	}
-	return nil
+	return c.Node.Store.Remove(ctx, scan.url+"/"+previous.fileName)
 }
 
 // isUnused reports whether rules 1, 4 and 5 let an object be deleted.
@@ -214,7 +255,7 @@ func (c *collection) findReplacement(ordinal int) *segment.Listing {
 }
 
 func (c *collection) removeObjects(ctx context.Context, directory string, fileNames []string) error {
-	members, isComplete := c.request.ListMemberStubs(ctx)
+	members, isComplete := c.listMemberStubs()
 	if !isComplete { // The cluster's status already shows that member.
 		return nil
 	}

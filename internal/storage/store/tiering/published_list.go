@@ -1,7 +1,9 @@
 package tiering
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"strings"
@@ -9,7 +11,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
 // A published list is an object with all listings in a leader's log, replaced ones too. Its name ends with its size and its hash.
@@ -18,6 +23,56 @@ const (
 	listSuffixFormat = ".%d-%032x" + listSuffix
 	maxListBytes     = 1 << 28
 )
+
+// publishedList is the contents of a published list.
+type publishedList struct {
+	history []*segment.Listing
+	// The other fields need topology.Format7, and are absent if diskIDs is empty. That holds the Node.DiskID of the publisher's present
+	// and former members, ascending.
+	diskIDs []uint64
+	// tombstones are those that the listed objects may reflect, except for some that end before rollupsFloor.
+	tombstones   []*segment.Tombstone
+	rollupsFloor int64
+}
+
+func (l *publishedList) encode() []byte {
+	encoded := segment.AppendListings(nil, l.history)
+	if len(l.diskIDs) == 0 {
+		return encoded
+	}
+	encoded = wire.AppendUvarints(binary.AppendUvarint(encoded, uint64(len(l.diskIDs))), l.diskIDs...)
+	return segment.AppendBytes(binary.AppendVarint(encoded, l.rollupsFloor), segment.EncodeTombstones(l.tombstones))
+}
+
+func decodeList(encoded []byte) (_ *publishedList, err error) {
+	parser := segment.NewParser(encoded)
+	list := &publishedList{history: parser.Listings()}
+	if parser.Finish("list") == nil {
+		return list, nil
+	}
+	for range parser.Count() {
+		list.diskIDs = append(list.diskIDs, parser.Uvarint())
+	}
+	list.rollupsFloor = parser.Varint()
+	list.tombstones, err = segment.DecodeTombstones(parser.Bytes())
+	return list, cmp.Or(parser.Finish("list"), err)
+}
+
+// listReflectedTombstones returns publishedList.tombstones for current.
+func listReflectedTombstones(current *manifest.Version) (reflected []*segment.Tombstone, err error) {
+	var cleanedIndex topology.LogIndex
+	for _, listing := range current.Objects.Listings {
+		cleanedIndex = max(cleanedIndex, listing.CleanedIndex)
+	}
+	tombstones, err := manifest.ReadTombstones(current.Segments)
+	for _, tombstone := range tombstones {
+		if tombstone.Index <= cleanedIndex && tombstone.Times.Min <= tombstone.Times.Max {
+			tombstone.HasRanges, tombstone.Dropped = true, nil
+			reflected = append(reflected, tombstone)
+		}
+	}
+	return reflected, err
+}
 
 // publication is this replica's newest published list in one directory.
 type publication struct {
@@ -44,7 +99,7 @@ func (w *Worker) putList(ctx context.Context, directory string, name objectName,
 	return fileName, err
 }
 
-func (w *Worker) readList(ctx context.Context, directory, fileName string) (history []*segment.Listing, err error) {
+func (w *Worker) readList(ctx context.Context, directory, fileName string) (*publishedList, error) {
 	var content segment.Content
 	var hash []byte
 	if _, err := fmt.Sscanf(fileName[strings.IndexByte(fileName, '.'):], listSuffixFormat, &content.Size, &hash); err != nil || content.Size < 1 || content.Size > maxListBytes {
@@ -55,7 +110,9 @@ func (w *Worker) readList(ctx context.Context, directory, fileName string) (hist
 	if err := w.Versions.Cache.ReadObject(ctx, directory+"/"+fileName, content, func(data []byte) { encoded = append(encoded, data...) }); err != nil {
 		return nil, err
 	}
-	parser := segment.NewParser(encoded)
-	history = parser.Listings()
-	return history, parser.Finish("published list " + directory + "/" + fileName)
+	list, err := decodeList(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("published list %s/%s: %w", directory, fileName, err)
+	}
+	return list, nil
 }

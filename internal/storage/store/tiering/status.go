@@ -52,7 +52,9 @@ func (w *Worker) Describe(current *manifest.Version) Status {
 // describeLoss adds to the fault of a stub what its remedies need.
 func describeLoss(current *manifest.Version, lost *manifest.Segment, fault error) error {
 	description := fmt.Sprintf("it has %d bytes and the log range [%d, %d]", lost.Listing.Object.Size, lost.First, lost.Last.Index)
-	if times := segment.Union(lost.Times, lost.ArchiveTimes); times.Min <= times.Max {
+	if substitute := lost.Substitute(); substitute != nil && substitute.Remedy != "" {
+		description += ". Another history of the cluster has replaced it with one that " + substitute.Remedy
+	} else if times := segment.Union(lost.Times, lost.ArchiveTimes); times.Min <= times.Max {
 		description += ", and its time range is" + formatDeletionFlags(current, times)
 	}
 	return fmt.Errorf("%w; %s", fault, description)

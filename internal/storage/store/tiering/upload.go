@@ -85,6 +85,9 @@ func (u *upload) storeObject(ctx context.Context, stored *manifest.Segment) (*se
 		URL:    locateShard(u.settings.Location, u.Node.ClusterID, u.request.Shard) + "/" + u.newObjectName(u.request, u.settings).String(),
 		Object: segment.Content{Size: stored.Size, Hash: stored.Hash},
 	}
+	if u.allowsFormat7() {
+		listing.Times = new(segment.Union(stored.Times, stored.ArchiveTimes))
+	}
 	body, err := segment.PlanStubBody(ctx, stored.File, u.Now().Add(clockSkewMargin).UnixNano())
 	if err == nil {
 		err = u.Node.Store.Put(ctx, listing.ObjectURL(), stored.Size, func(dst io.Writer) error { return copySegment(dst, stored.File) })

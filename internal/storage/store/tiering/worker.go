@@ -16,6 +16,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
@@ -40,7 +41,9 @@ type Settings struct {
 type Node struct {
 	Store     objectstore.Store // Nil in a process that reads and writes no object.
 	ClusterID string
-	settings  atomic.Pointer[Settings]
+	// DiskID identifies the node's data directory on its machine. A copy of that directory has another one.
+	DiskID   uint64
+	settings atomic.Pointer[Settings]
 }
 
 // SetSettings starts the uploads, or changes them. Every node of the cluster must be able to read listings.
@@ -66,7 +69,8 @@ type Request struct {
 	ReplicaCount int
 	// ForcedIndex makes the segments that start by it due, whatever their age and size.
 	ForcedIndex topology.LogIndex
-	// ListMemberStubs returns the union of Worker.ListStubs on the other members, and whether all of them have answered in the same epoch.
+	// Peers are the other members. ListMemberStubs returns the union of their Worker.ListStubs, and whether all of them have answered in the same epoch.
+	Peers           []topology.ReplicaID
 	ListMemberStubs func(context.Context) (_ Stubs, isComplete bool)
 }
 
@@ -79,6 +83,8 @@ type Worker struct {
 	Now      func() time.Time
 	// LoadMetadata prepares a new segment for the store.
 	LoadMetadata func(*manifest.Segment) error
+	// FormatSelectors returns the arguments of sensorlog delete for the first series of a set, and the number of the others.
+	FormatSelectors func(series.Set) (selectors string, omittedCount int)
 
 	// fetched is the pinned stub that waits for its install, or nil. Step sets it, and ReleaseFetched clears it.
 	fetched atomic.Pointer[manifest.Segment]
@@ -90,10 +96,13 @@ type Worker struct {
 
 	// Only Step uses these fields.
 	scrubSeconds    int64     // The Unix time of the next scrub.
-	collectTime     time.Time // The time of the next collection, unless the term or the settings have changed.
+	collectTime     time.Time // The time of the next collection, unless the term, the peers or the settings have changed.
 	collectSettings Settings
 	collectTerm     topology.Term
+	collectPeers    []topology.ReplicaID
 	published       map[string]publication // By directory.
+	ownDiskIDs      []uint64               // Ascending. See collection.
+	reportTime      time.Time              // Of the last logged list of another history.
 }
 
 // failure is the last error of a job, which is known by the URL of its input or else by its name.
@@ -131,13 +140,17 @@ func (w *Worker) Step(ctx context.Context, current *manifest.Version, request Re
 	return listing, true, err
 }
 
+func (w *Worker) allowsFormat7() bool { return w.Runner.Format.Allows(topology.Format7) }
+
 type job func(context.Context) (*segment.Listing, error)
 
 // The names of the jobs that have no single object as their input.
 const (
-	uploadJobName  = "upload"
-	scrubJobName   = "scrub"
-	rebuildJobName = "rebuild"
+	uploadJobName     = "upload"
+	scrubJobName      = "scrub"
+	rebuildJobName    = "rebuild"
+	substituteJobName = "substitute"
+	conflictJobName   = "conflict"
 )
 
 func (w *Worker) chooseJob(current *manifest.Version, request Request) (name string, _ job) {
@@ -145,6 +158,9 @@ func (w *Worker) chooseJob(current *manifest.Version, request Request) (name str
 		if missing := current.FindMissingStub(func(listing *segment.Listing) bool { return !w.isDelayed(listing.URL) }); missing != nil {
 			return missing.URL, func(ctx context.Context) (*segment.Listing, error) { return nil, w.fetchStub(ctx, missing) }
 		}
+	}
+	if name, chosen := w.chooseSubstituteJob(current, request); chosen != nil {
+		return name, chosen
 	}
 	// A leader whose files reflect entries beyond its log first pads that, so that its listings follow those of all its stubs.
 	if request.Term != 0 && !request.HasPendingListing && current.Durable.Index >= current.PurgedIndex && !current.LacksTombstones {
@@ -285,7 +301,8 @@ func (w *Worker) findFailure() (err error) {
 	defer w.mutex.Unlock()
 	var newest failure
 	for name, failed := range w.failures {
-		if name != uploadJobName && failed.retrySeconds > newest.retrySeconds {
+		// A search for substitutes fails only beside a lost object, which the status reports instead.
+		if name != uploadJobName && name != substituteJobName && failed.retrySeconds > newest.retrySeconds {
 			newest = failed
 		}
 	}

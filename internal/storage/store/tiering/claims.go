@@ -1,0 +1,85 @@
+package tiering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+)
+
+// This file decides what the lists of other publishers keep: rules 3 and 6 of collection.
+
+func (w *Worker) isOwnDisk(diskID uint64) bool {
+	_, isFound := slices.BinarySearch(w.ownDiskIDs, diskID)
+	return isFound
+}
+
+func (w *Worker) addOwnDisks(diskIDs []uint64) {
+	w.ownDiskIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.ownDiskIDs, diskIDs))))
+}
+
+// isOfOtherDisks reports whether list names disks, and none of ours.
+func (w *Worker) isOfOtherDisks(list *publishedList) bool {
+	return len(list.diskIDs) > 0 && !slices.ContainsFunc(list.diskIDs, w.isOwnDisk)
+}
+
+// inheritDisks adds the disks of each list that has one of ours.
+func (c *collection) inheritDisks(scans []*directoryScan) {
+	for previousCount := 0; previousCount < len(c.ownDiskIDs); {
+		previousCount = len(c.ownDiskIDs)
+		for _, scan := range scans {
+			for _, list := range scan.lists {
+				if !c.isOfOtherDisks(list) {
+					c.addOwnDisks(list.diskIDs)
+				}
+			}
+		}
+	}
+}
+
+func (c *collection) isOfOtherHistory(fileName string, list *publishedList) bool {
+	name, _ := parseObjectName(fileName) // scanDirectory has checked it.
+	return c.isOfOtherDisks(list) || consensus.EpochOf(name.term) > consensus.EpochOf(c.request.Term) ||
+		slices.ContainsFunc(list.history, func(listing *segment.Listing) bool {
+			_, isKnown := c.ordinals[getObjectName(listing)]
+			return !isKnown
+		})
+}
+
+func (c *collection) hasExpired(fileName string, list *publishedList) bool {
+	name, _ := parseObjectName(fileName) // scanDirectory has checked it.
+	return name.expirySeconds < c.now.Unix() && !c.isOfOtherHistory(fileName, list)
+}
+
+// addClaims sets claimedNames and hasListOfOtherDisks.
+func (c *collection) addClaims(scans []*directoryScan) {
+	for _, scan := range scans {
+		for fileName, list := range scan.lists {
+			if c.hasExpired(fileName, list) {
+				continue
+			}
+			// Only another history itself knows whether its members and its grace period still need a replaced object.
+			listings := list.history
+			if c.isOfOtherHistory(fileName, list) {
+				c.hasListOfOtherDisks = c.hasListOfOtherDisks || c.isOfOtherDisks(list)
+				c.reportOtherHistory(scan.url + "/" + fileName)
+			} else {
+				listings, _ = manifest.SelectUnreplaced(listings)
+			}
+			for _, listing := range listings {
+				c.claimedNames[getObjectName(listing)] = true
+			}
+		}
+	}
+}
+
+// reportOtherHistory logs one list per hour.
+func (c *collection) reportOtherHistory(url string) {
+	if c.now.Sub(c.reportTime) >= time.Hour {
+		c.reportTime = c.now
+		c.Versions.Logger.Warn("the list of a copy of the cluster, or of its state before a move or a recovery, keeps objects from deletion; "+
+			"remove that file once no such disks will run again", "list", url)
+	}
+}
