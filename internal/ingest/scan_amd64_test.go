@@ -63,7 +63,7 @@ func TestVectorLoopFindsFieldsInAnyOrder(t *testing.T) {
 	}
 	complete := scan
 	memory := guardtest.Allocate[byte](t, len(complete.output), 0)
-	for capacity := range len(memory) {
+	for capacity := range memory {
 		scan = fieldScan{text: complete.text, position: minVectorPosition, output: memory[len(memory)-capacity:][:0], layout: complete.layout}
 		if scan.scanCommonFields() || !bytes.HasPrefix(complete.output, scan.output) {
 			t.Fatalf("an output of the capacity %d became %x, expected a part of %x", capacity, scan.output, complete.output)

@@ -174,7 +174,7 @@ func (s *selection) findFirstMonth(selectors selectorUnion, times row.TimeRange)
 	}
 	first := times.Max
 	aggregation := aggregate.Aggregation{
-		Bucketing: aggregate.Bucketing{Step: 30 * int64(segment.Day)}, Functions: []aggregate.Function{aggregate.FunctionCount}, Grouping: &aggregate.Grouping{},
+		Bucketing: aggregate.Bucketing{Step: 30 * segment.Day}, Functions: []aggregate.Function{aggregate.FunctionCount}, Grouping: &aggregate.Grouping{},
 	}
 	err = s.service.Aggregate(s.ctx, request, aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
 		first = min(first, buckets[0].Start)
@@ -186,7 +186,7 @@ func (s *selection) findFirstMonth(selectors selectorUnion, times row.TimeRange)
 func (s *selection) summarizeOnShards(table *summaryTable, selectors selectorUnion, times row.TimeRange) error {
 	bucketing, isWhole := s.grid.chooseBucketing(times)
 	// In the distant past most zones have an offset of odd minutes or seconds, which would make the buckets that short.
-	if !isWhole && bucketing.Step%int64(segment.TenMinutes) != 0 && s.grid.step%int64(segment.TenMinutes) == 0 {
+	if !isWhole && bucketing.Step%segment.TenMinutes != 0 && s.grid.step%segment.TenMinutes == 0 {
 		first, err := s.findFirstMonth(selectors, times)
 		if err != nil {
 			return err

@@ -19,7 +19,7 @@ func TestBlockOfEqualTimestampsStaysInItsBuffer(t *testing.T) {
 	texts.printTimestamps(slices.Repeat([]int64{1.7e18}, blockValues), &Table{Precision: 1})
 	expected := strings.Repeat(",1700000000000000000", blockValues)
 	memory := guardtest.Allocate[byte](t, 2*len(expected), 0)
-	for capacity := range len(memory) {
+	for capacity := range memory {
 		if actual := texts.appendBlock(memory[len(memory)-capacity:][:0], blockValues, true); string(actual) != expected {
 			t.Fatalf("the capacity %d gives %s, expected %s", capacity, actual, expected)
 		}
