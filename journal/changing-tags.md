@@ -17,4 +17,4 @@ Markers already end values in readings, rollups, caches and PromQL, so no query 
 Wrong guesses: that series without a measurement come only from Prometheus, which writes its own markers (imports have them too), and that a series whose last reading is a string holds no number.
 It makes at least one query per series. Its speed was not measured.
 
-**Tests.** `TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins`, `TestEndSeriesEndsEverySeriesThatHoldsANumber`.
+**Tests.** `TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins`, `TestEndSeriesEndsNumbersAndStrings`.

@@ -18,6 +18,15 @@ import (
 // maxListedSeries bounds the examples of each list that end-series prints.
 const maxListedSeries = 10
 
+// maxClockSkew is how far ahead of now a reading still counts, as for the latest readings. A later one comes from a wrong clock.
+const maxClockSkew = 10 * time.Minute
+
+// markerPlan holds the end of each selected series, and the names of those that a marker cannot correct.
+type markerPlan struct {
+	markers                []client.Reading
+	unmatched, overlapping []string
+}
+
 // endSeriesCommand states that one series continues another, which the readings alone cannot show (journal/changing-tags.md).
 type endSeriesCommand struct {
 	clientFlags
@@ -36,7 +45,8 @@ func (c *endSeriesCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	markers, unmatched, err := c.planMarkers(ctx, cluster)
+	plan, err := c.planMarkers(ctx, cluster)
+	markers := plan.markers
 	if err == nil && c.Confirm {
 		err = writeMarkers(ctx, cluster, markers)
 	}
@@ -47,8 +57,12 @@ func (c *endSeriesCommand) Run(ctx context.Context) error {
 	for _, marker := range markers[:min(len(markers), maxListedSeries)] {
 		fmt.Printf("  %s at %s\n", labels.FromMap(marker.Labels), marker.Time.UTC().Format(time.RFC3339Nano))
 	}
-	if len(unmatched) > 0 {
-		err = fmt.Errorf("%d series stay open, because no successor has a reading since their last: %s", len(unmatched), formatList(unmatched))
+	if len(plan.unmatched) > 0 {
+		err = fmt.Errorf("%d series stay open, because no successor has a reading since their last: %s", len(plan.unmatched), formatList(plan.unmatched))
+	}
+	if len(plan.overlapping) > 0 {
+		err = errors.Join(err, fmt.Errorf("%d series overlap their successors, and end at their own last reading. The overlap counts twice, "+
+			"unless you delete them from their successor's first reading on and run this command again: %s", len(plan.overlapping), formatList(plan.overlapping)))
 	}
 	if !c.Confirm {
 		err = errors.Join(err, errNotConfirmed)
@@ -56,11 +70,11 @@ func (c *endSeriesCommand) Run(ctx context.Context) error {
 	return err
 }
 
-// planMarkers returns the end of each selected series that holds a value, and the names of those without a successor.
-func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Client) (markers []client.Reading, unmatched []string, err error) {
-	openSeries, err := c.listOpenSeries(ctx, cluster)
+func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Client) (plan markerPlan, err error) {
+	limit := time.Now().Add(maxClockSkew)
+	openSeries, err := c.listOpenSeries(ctx, cluster, limit)
 	if err != nil {
-		return nil, nil, err
+		return plan, err
 	}
 	for _, last := range openSeries {
 		successor := maps.Clone(last.Labels)
@@ -69,52 +83,58 @@ func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Clie
 		if maps.Equal(successor, last.Labels) { // The selectors also match the new series.
 			continue
 		}
-		end, isFound, err := findFirstReading(ctx, cluster, successor, last.Time)
+		isOverlapping, err := hasValueBefore(ctx, cluster, successor, last.Time)
+		end, isFound := last.Time, true
+		if isOverlapping {
+			plan.overlapping = append(plan.overlapping, labels.FromMap(last.Labels).String())
+		} else if err == nil {
+			end, isFound, err = findFirstReading(ctx, cluster, successor, last.Time)
+		}
 		switch {
 		case err != nil:
-			return nil, nil, err
-		case !isFound:
-			unmatched = append(unmatched, labels.FromMap(last.Labels).String())
+			return plan, err
+		case !isFound || !end.Before(limit):
+			plan.unmatched = append(plan.unmatched, labels.FromMap(last.Labels).String())
 		case end.Equal(last.Time): // A marker at that time would overwrite the last reading.
-			markers = append(markers, client.Reading{Labels: last.Labels, Time: end.Add(time.Nanosecond)})
+			plan.markers = append(plan.markers, client.Reading{Labels: last.Labels, Time: end.Add(time.Nanosecond)})
 		default:
-			markers = append(markers, client.Reading{Labels: last.Labels, Time: end})
+			plan.markers = append(plan.markers, client.Reading{Labels: last.Labels, Time: end})
 		}
 	}
-	return markers, unmatched, nil
+	return plan, nil
 }
 
-// listOpenSeries returns the last reading of each selected series that holds a number.
-func (c *endSeriesCommand) listOpenSeries(ctx context.Context, cluster *client.Client) (openSeries []client.Reading, err error) {
-	query := client.Query{Selectors: c.Selectors}
-	seriesCount, lastStrings := 0, map[string]client.Reading{}
-	for last, err := range cluster.Latest(ctx, query) {
+func isStalenessMarker(reading client.Reading) bool {
+	number, _ := reading.Value.(float64)
+	return value.IsStaleNaN(number)
+}
+
+// listOpenSeries returns the last reading before limit of each selected series, unless that is a staleness marker.
+func (c *endSeriesCommand) listOpenSeries(ctx context.Context, cluster *client.Client, limit time.Time) (openSeries []client.Reading, err error) {
+	seriesCount := 0
+	for last, err := range cluster.Latest(ctx, client.Query{Selectors: c.Selectors, End: limit}) {
 		if err != nil {
 			return nil, err
 		}
 		seriesCount++
-		if _, isString := last.Value.(string); isString {
-			lastStrings[labels.FromMap(last.Labels).String()] = last
-		} else if number, _ := last.Value.(float64); !value.IsStaleNaN(number) {
+		if !isStalenessMarker(last) {
 			openSeries = append(openSeries, last)
 		}
 	}
 	if seriesCount == 0 {
 		return nil, errors.New("no series with a retained reading matches the selectors")
 	}
-	if len(lastStrings) == 0 {
-		return openSeries, nil
-	}
-	// A string such as "n/a" does not end the number before it. Only a series with numbers has a bucket.
-	for bucket, err := range cluster.Aggregate(ctx, query, client.Aggregation{Functions: []string{"count"}}) {
-		if err != nil {
-			return nil, err
-		}
-		if last, isFound := lastStrings[labels.FromMap(bucket.Labels).String()]; isFound {
-			openSeries = append(openSeries, last)
-		}
-	}
 	return openSeries, nil
+}
+
+// hasValueBefore reports whether the series with exactly those labels has a reading before end that no staleness marker has ended.
+func hasValueBefore(ctx context.Context, cluster *client.Client, series client.Labels, end time.Time) (bool, error) {
+	for reading, err := range cluster.Latest(ctx, client.Query{Selectors: []string{labels.FromMap(series).String()}, End: end}) {
+		if err != nil || maps.Equal(reading.Labels, series) {
+			return err == nil && !isStalenessMarker(reading), err
+		}
+	}
+	return false, nil
 }
 
 // findFirstReading returns the time of the first reading from start on of the series with exactly those labels.

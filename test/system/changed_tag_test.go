@@ -49,8 +49,8 @@ func TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins(t *testing.T) {
 			t.Fatalf("end-series %v printed %q (%v), expected a failure with %q", arguments, output, err, expected)
 		}
 	}
-	requireFailure("would end 2 series", `{farm="sold"}`, "--successor", "owner=b")
-	requireFailure("2 series stay open", `{owner="a"}`, "--successor", "owner=c", "--confirm")
+	requireFailure("would end 4 series", `{farm="sold"}`, "--successor", "owner=b")
+	requireFailure("4 series stay open", `{owner="a"}`, "--successor", "owner=c", "--confirm")
 	requireFailure("no series", `{owner="c"}`, "--successor", "owner=b", "--confirm")
 	requireEnergy(`power{turbine="t1"}`, 1000+1000./6)
 	for range 2 {
@@ -64,7 +64,7 @@ func TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins(t *testing.T) {
 }
 
 // An exported table has no measurement. The series mixed still holds its number after a string, and state has never had one.
-func TestEndSeriesEndsEverySeriesThatHoldsANumber(t *testing.T) {
+func TestEndSeriesEndsNumbersAndStrings(t *testing.T) {
 	runInParallel(t)
 	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
 	path := filepath.Join(t.TempDir(), "readings.csv")
@@ -81,7 +81,32 @@ state,b,T3,run,string
 	requireCommand(t, node, "end-series", `{owner="a"}`, "--successor", "owner=b", "--confirm")
 	output, err := node.Run("query", `{owner="a"}`, "--format", "csv")
 	requireNoError(t, err)
-	for _, expected := range []string{"power,a,1700000000000000003,NaN(", "mixed,a,1700000000000000003,NaN(", "state,a,1700000000000000001,run"} {
+	for _, expected := range []string{"power,a,1700000000000000003,NaN(", "mixed,a,1700000000000000003,NaN(", "state,a,1700000000000000003,NaN("} {
+		if !strings.Contains(output, expected) {
+			t.Errorf("the latest readings are %q, expected %q among them", output, expected)
+		}
+	}
+}
+
+// The old series has a reading of a wrong clock, and in t2 also one that follows the successor's first.
+func TestEndSeriesIgnoresFutureReadingsAndReportsAnOverlap(t *testing.T) {
+	runInParallel(t)
+	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
+	requireWrite(t, node, "", strings.ReplaceAll(`m,owner=a,turbine=t1 power=1 T1
+m,owner=a,turbine=t1 power=1 9000000000000000000
+m,owner=b,turbine=t1 power=1 T3
+m,owner=b,turbine=t1 power=1 9000000000000000005
+m,owner=a,turbine=t2 power=1 T4
+m,owner=b,turbine=t2 power=1 T3
+m,owner=b,turbine=t2 power=1 T9
+`, "T", "170000000000000000"), http.StatusNoContent)
+	requireCommand(t, node, "end-series", `{turbine="t1"}`, "--successor", "owner=b", "--confirm")
+	if _, err := node.Run("end-series", `{turbine="t2"}`, "--successor", "owner=b", "--confirm"); err == nil || !strings.Contains(err.Error(), "1 series overlap") {
+		t.Errorf("an overlap gave the error %v, expected one that names it", err)
+	}
+	output, err := node.Run("query", `{owner="a"}`, "--format", "csv")
+	requireNoError(t, err)
+	for _, expected := range []string{"t1,1700000000000000003,NaN(", "t2,1700000000000000005,NaN("} {
 		if !strings.Contains(output, expected) {
 			t.Errorf("the latest readings are %q, expected %q among them", output, expected)
 		}

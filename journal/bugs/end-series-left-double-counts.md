@@ -1,0 +1,13 @@
+# `end-series` succeeded and left time that counted twice
+
+**Found by** three independent models' tests of the manual's recipes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A turbine was in `Run` and `Fault` at once for `max_gap` | Series without a number were skipped, although `states` holds strings too | Every series is ended. That deletes a query |
+| One reading ten years ahead left a series open, or ended it then | The Go client's `Latest` has no upper bound by default | Readings over 10 minutes ahead are ignored, in both series |
+| The old gateway's last reading came 1 s after the new one's first, and an hour kept 1,166 of 1,000 kWh | The marker went to the successor's next reading | If the successor already holds a value, the series ends at its own last reading. The command names it and exits with 1, since no marker can remove the overlap itself |
+
+**Cost.** One more query per series.
+
+**Tests.** `TestEndSeriesIgnoresFutureReadingsAndReportsAnOverlap`. `TestEndSeriesEndsNumbersAndStrings` and `TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins` had required that strings stay open, and now require their markers.
