@@ -251,6 +251,8 @@ func (f *feed) handleReport(encoded []byte, round *plan.FeedRound, result *round
 	}
 	shard, position := report.Shard, report.Position
 	switch previous := round.FindPosition(shard); {
+	case position.Epoch == plan.RebuiltEpoch:
+		return fmt.Errorf("%w: the rebuild of a lost object may have changed readings of shard %d; %s", ErrCursorGone, shard, restartRemedy)
 	case previous.DeletionIndex > 0 && position.Epoch != previous.Epoch:
 		return fmt.Errorf("%w: a forced recovery has moved shard %d from epoch %d to %d; %s", ErrCursorGone, shard, previous.Epoch, position.Epoch, restartRemedy)
 	case position.DeletionIndex < previous.DeletionIndex:

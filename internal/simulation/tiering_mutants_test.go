@@ -62,6 +62,12 @@ var tieringMutants = []mutant{
 	{"list expires by its reader's grace period", "simulation.TestCopyWithShortGracePeriodKeepsTheObjectsOfTheOriginal", false, []substitution{
 		{"storage/store/tiering/names.go", "w.Now().Add(settings.Grace).Unix()", "w.Now().Unix()"},
 	}},
+	{"list of other disks expires", "storage/store.TestCopyOnOtherDisksKeepsTheObjectsOfAStoppedOriginal", false, []substitution{
+		{"storage/store/tiering/claims.go", "return len(list.diskIDs) > 0 && ", "return false && "},
+	}},
+	{"substitute serves what differs", "storage/store.TestOldDiskDoesNotApplyADeletionOfAnotherHistory", false, []substitution{
+		{"storage/store/manifest/substitute.go", "return difference.HasSeries(source, field)", "return false"},
+	}},
 	{"rebuilt object has series of the other history", "simulation.TestSurvivorOnAnOldDiskRebuildsDeletedObjects", false, []substitution{
 		{"storage/store/merge/substitute.go", "if kept = segment.NoTime; isFound {", "if isFound {"},
 	}},

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/api/changepage"
@@ -50,6 +51,12 @@ func (s *changeSender) sendChanges(task *shardTask) (err error) {
 	epoch := consensus.EpochOf(task.term)
 	report := plan.FeedReport{Shard: task.shard, Floors: segment.Floors(s.snapshot.Floors()), DirectoryEpoch: s.snapshot.FindDirectoryEpoch(round.DirectoryEpoch)}
 	previous := s.position.DeletionIndex
+	switch rebuiltIndex, isPending := s.snapshot.FindLastRebuild(end); {
+	case previous > 0 && s.position.Epoch == epoch && previous < rebuiltIndex:
+		epoch = plan.RebuiltEpoch
+	case isPending && (previous == 0 || s.position.Epoch == epoch): // The position would follow a change that reads do not show yet.
+		return fmt.Errorf("%w: the stub of a rebuilt object is not installed yet", store.ErrObject)
+	}
 	isInLog := previous == 0 || s.position.Epoch == epoch && previous <= end
 	s.position.Epoch, s.position.DeletionIndex = epoch, end
 	if err := s.widenTimes(previous, end); err != nil {

@@ -17,6 +17,10 @@ import (
 // ErrCursorGone means that the cluster no longer has the history that a cursor of the change feed refers to.
 var ErrCursorGone = errors.New("the cursor cannot be continued")
 
+// RebuiltEpoch is the epoch that a shard reports if a rebuilt object may have changed its readings since the subscriber's position.
+// No cursor has it, so a coordinator of any release answers with ErrCursorGone.
+const RebuiltEpoch = math.MaxUint32
+
 // FeedPosition is how much of one shard's log a subscriber has received. The zero value is the start of the log, in any epoch.
 //
 // Deletions run ahead of readings: a subscriber gets all deletions of a snapshot first, and then only readings that they spare.

@@ -90,6 +90,19 @@ func TestRolledBackDiskDoesNotReadWritesOfAnotherHistory(t *testing.T) {
 	r.requireStatusError("force a recovery")
 }
 
+func TestOnlyARebuildWithWritesOfAnotherHistoryCountsAsAChange(t *testing.T) {
+	t.Parallel()
+	for expectsChange, change := range map[bool]func(*tieredReplica){false: (*tieredReplica).mergeObjects, true: addLateReadings} {
+		r := rollBack(t, true, change)
+		requireNoError(t, r.getStatusError())
+		snapshot := r.Snapshot()
+		if index, isPending := snapshot.FindLastRebuild(r.applied); (index > 0) != expectsChange || isPending {
+			t.Errorf("the last rebuild has the index %d and isPending = %v, expected a finished change: %v", index, isPending, expectsChange)
+		}
+		snapshot.Release()
+	}
+}
+
 // The readings are too sparse for stored rollups by hour, so their final rollups need the lost object.
 func TestOldDiskReadsWhatHasNotExpiredInAnotherHistory(t *testing.T) {
 	t.Parallel()

@@ -205,6 +205,23 @@ func (m *maintenance) planStubInstall(current *manifest.Version) func(context.Co
 // HasStubs reports whether a read of the snapshot may need an object.
 func (s *Snapshot) HasStubs() bool { return s.state.Version.Objects.HasStubs }
 
+// FindLastRebuild returns 0, or the index of the last listing through end whose object may have other readings than the lost one
+// that it replaces. isPending means that some reads of the snapshot may still reflect a lost object.
+func (s *Snapshot) FindLastRebuild(end topology.LogIndex) (index topology.LogIndex, isPending bool) {
+	objects := &s.state.Version.Objects
+	index, isPending = objects.RebuiltIndex, len(objects.OutdatedStubs) > 0
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	for i := range s.state.Memtables {
+		for _, listing := range s.state.Memtables[i].Table.Listings {
+			if len(listing.RebuiltTimes) > 0 && listing.Index <= end {
+				index, isPending = max(index, listing.Index), true
+			}
+		}
+	}
+	return index, isPending
+}
+
 // SetObjectAccess lets the reader wait for the object store. Without it, a read that needs an object fails with an ErrObject.
 func (r *Reader) SetObjectAccess(access ObjectAccess) { r.layers.SetObjectAccess(access) }
 

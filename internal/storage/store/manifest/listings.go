@@ -29,6 +29,8 @@ type ObjectList struct {
 	// that a listing with RebuiltTimes replaces. No rollups must be computed from their objects any more.
 	PendingRebuiltDays segment.TimeSet
 	OutdatedStubs      []*Segment
+	// RebuiltIndex is 0, or the index of the last listing with RebuiltTimes.
+	RebuiltIndex topology.LogIndex
 }
 
 // MergeListings returns the listings in the log ranges of segments, in log order.
@@ -72,6 +74,7 @@ func buildObjectList(v *Version, clusterID string) (list ObjectList) {
 	list.Listings, list.Ranges = SelectUnreplaced(list.History)
 	for _, listing := range list.History {
 		if len(listing.RebuiltTimes) > 0 {
+			list.RebuiltIndex = listing.Index
 			if listing.Index > v.Rollups.Index {
 				list.PendingRebuiltDays = list.PendingRebuiltDays.AddWidened(listing.RebuiltTimes, segment.Day)
 			}
