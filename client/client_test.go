@@ -210,10 +210,10 @@ func TestCachedIDsDoNotOutliveTheirEpochOrCluster(t *testing.T) {
 }
 
 func TestRefusedRowsAreReportedByIndex(t *testing.T) {
-	engine := &ingesttest.Engine{SeriesLimit: 2}
+	engine := &ingesttest.Engine{SeriesLimit: 2, Floor: 10}
 	expected := readings{}
 	cluster := &fakeCluster{}
-	cluster.replace(ingest.Config{Engine: engine, ShardCount: 1, RetentionFloor: func() int64 { return 10 }})
+	cluster.replace(ingest.Config{Engine: engine, ShardCount: 1})
 	client, ctx := startClient(t, Config{URLs: []string{startServer(t, cluster.ServeHTTP)}})
 	var batch Batch
 	addReading(t, &batch, nil, 0, "v", 9, 1)

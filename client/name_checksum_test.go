@@ -67,9 +67,9 @@ func TestRequestsOfVersion1KeepTheirSeriesAfterUnnoticedRollback(t *testing.T) {
 }
 
 func TestExpiredRowWithCachedIDsIsRefusedAlone(t *testing.T) {
-	engine := &ingesttest.Engine{}
+	engine := &ingesttest.Engine{Floor: 2}
 	cluster := &fakeCluster{}
-	cluster.replace(ingest.Config{Engine: engine, ShardCount: 1, RetentionFloor: func() int64 { return 2 }})
+	cluster.replace(ingest.Config{Engine: engine, ShardCount: 1})
 	client, ctx := startClient(t, Config{URLs: []string{startServer(t, cluster.ServeHTTP)}})
 	expected := readings{}
 	requireNoError(t, client.Write(ctx, buildBatch(t, expected, 10, 2, 1)))

@@ -65,7 +65,7 @@ func (r *requestState) checkParts(parts []replica.Part, refusals *[]replica.Part
 	r.setNameChecksums(checks)
 	setLookupFlags(checks, true)
 	r.attachOmissions(checks)
-	r.writer.config.Engine.Write(checks, r.deadline, r.isBackfill())
+	r.sendBatches(checks)
 	detachOmissions(checks)
 	setLookupFlags(checks, false)
 	setLookupFlags(parts, false) // attachOmissions may have copied a command.
@@ -181,11 +181,13 @@ func (r *requestState) writeRefusals(refusals []refusedPart, isLookup bool) (isS
 	parts := make([]replica.Part, len(refusals))
 	for index, refusal := range refusals {
 		state := refusal.state
-		header := row.BatchHeader{Key: state.DeriveBatchKey(r.key), HasID: true, Epoch: state.epoch, HasCompleteOmissions: true, IsLookup: isLookup}
+		header := row.BatchHeader{
+			Key: state.DeriveBatchKey(r.key), HasID: true, Epoch: state.epoch, HasCompleteOmissions: true, IsLookup: isLookup, ListsExpiredRows: r.listsExpiredRows,
+		}
 		parts[index] = replica.Part{Shard: state.Shard, Command: row.AppendBatchHeader(nil, header)}
-		appendOmissions(&parts[index], row.Omissions{Fingerprints: refusal.fingerprints, RequiredFloor: r.requiredFloor})
+		appendOmissions(&parts[index], refusal.fingerprints)
 	}
-	r.writer.config.Engine.Write(parts, r.deadline, r.isBackfill())
+	r.sendBatches(parts)
 	for index := range parts {
 		switch part := &parts[index]; part.Outcome {
 		case replica.Committed:

@@ -80,13 +80,13 @@ func TestLimitThatIsReachedAfterTheCheckIsReportedAsAPartialWrite(t *testing.T) 
 // An answer of "nothing was stored" would make the sender write those lines again, under another ID.
 func TestRejectedRetryOfAnAtomicWriteReportsWhatItsFirstAttemptStored(t *testing.T) {
 	for _, test := range []struct {
-		name                     string
-		turbineCount             int
-		failsShard, isNodesFloor bool
+		name         string
+		turbineCount int
+		failsShard   bool
 	}{
 		{name: "one shard failed", turbineCount: 10, failsShard: true},
 		{name: "floor of the only shard", turbineCount: 1},
-		{name: "floor of the node", turbineCount: 10, isNodesFloor: true},
+		{name: "floor of one of several shards", turbineCount: 10},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			isRetry := false
@@ -112,9 +112,6 @@ func TestRejectedRetryOfAnAtomicWriteReportsWhatItsFirstAttemptStored(t *testing
 				t.Fatalf("the first attempt returned %v and stored %d readings, expected some", err, len(engine.Readings()))
 			}
 			isRetry = true
-			if test.isNodesFloor {
-				writer.config.RetentionFloor = func() int64 { return 2 }
-			}
 			failure := requireClass(t, write(), Invalid)
 			if !failure.IsPartial || len(failure.Lines) != 1 || len(engine.Readings()) < test.turbineCount {
 				t.Errorf("actual %v with %d readings, expected a partial write of at least %d", failure, len(engine.Readings()), test.turbineCount)

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
@@ -29,7 +28,7 @@ type binaryPart struct {
 	refusals []refusal
 	// ordinals has the position in the client's part of each row of the command. It is nil until a row is refused.
 	ordinals  []int
-	omissions row.Omissions
+	omissions row.Fingerprints
 	// isFinished means that the part is not submitted again.
 	isFinished bool
 	// needsNames means that NameChecksum covers refused rows. Only the client knows their names.
@@ -109,7 +108,7 @@ func (r *requestState) buildBinaryParts(body []byte, partLimitBytes int) error {
 		start := len(commands)
 		header := row.BatchHeader{
 			Key: part.DeriveBatchKey(r.key), HasID: true, HasNamedRows: summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch,
-			HasCompleteOmissions: true,
+			HasCompleteOmissions: true, ListsExpiredRows: r.listsExpiredRows,
 		}
 		commands = row.AppendBatchHeader(commands, header)
 		var isRenamed bool
@@ -122,7 +121,7 @@ func (r *requestState) buildBinaryParts(body []byte, partLimitBytes int) error {
 		r.binaryParts = append(r.binaryParts, binaryPart{
 			Part: replica.Part{Shard: part.Shard, Command: slices.Clip(commands[start:]), NameChecksum: part.NameChecksum}, summary: summary,
 			route:     sharding.Route{Destination: part.Destination, Epoch: part.Epoch},
-			omissions: row.Omissions{Fingerprints: unroutedRows, RequiredFloor: math.MinInt64}, isRenamed: isRenamed,
+			omissions: unroutedRows, isRenamed: isRenamed,
 		})
 		r.requireNameChecksum(&r.binaryParts[len(r.binaryParts)-1])
 		if summary.RowCount == 0 {

@@ -18,7 +18,7 @@ import (
 type refusal struct {
 	problem  lineProblem
 	ordinals []int // In the client's part.
-	// If a limit has refused the rows, timestamps has one element for each, and their omissions start at the ordinal firstOmission.
+	// If the shard records the refusal, timestamps has one element for each, and their omissions start at the ordinal firstOmission.
 	timestamps    []int64
 	firstOmission int
 }
@@ -38,8 +38,8 @@ func (r *requestState) copyUnroutedRows(request *binarywrite.Request) (row.Finge
 func (r *requestState) chargeUnroutedRows() error {
 	var copiedBytes int64
 	for index := range r.binaryParts {
-		if part := &r.binaryParts[index]; len(part.omissions.Fingerprints) > 0 {
-			copiedBytes += int64(len(part.Command) + len(part.omissions.Fingerprints))
+		if part := &r.binaryParts[index]; len(part.omissions) > 0 {
+			copiedBytes += int64(len(part.Command) + len(part.omissions))
 		}
 	}
 	if r.usedBytes+copiedBytes > r.computeRequestLimit() { // The batch fits once the directory has room.
@@ -50,14 +50,6 @@ func (r *requestState) chargeUnroutedRows() error {
 
 // submitBinaryParts gives every part its outcome. It submits about MaxAtomicBytes at a time.
 func (r *requestState) submitBinaryParts() error {
-	if slices.ContainsFunc(r.binaryParts, func(part binaryPart) bool { return part.summary.Times.Min < r.retentionFloor }) {
-		if _, err := r.confirmRetentionFloor(); err != nil {
-			return err
-		}
-	}
-	for index := range r.binaryParts {
-		r.removeExpiredRows(&r.binaryParts[index])
-	}
 	for isFirst := true; ; isFirst = false {
 		r.parts = r.parts[:0]
 		sizeBytes := 0
@@ -110,7 +102,7 @@ func (r *requestState) collectBinaryOutcomes(admissionErr error) {
 			part.removeRows()
 			part.Outcome = replica.Committed
 			// The next answer tells which of the rows that a limit has refused are stored.
-			part.isFinished = len(part.omissions.Fingerprints) == 0
+			part.isFinished = len(part.omissions) == 0
 		case part.Outcome == replica.Committed:
 			part.removeStoredRefusals()
 		case part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired:
@@ -128,7 +120,7 @@ func (r *requestState) collectBinaryOutcomes(admissionErr error) {
 // trimBinaryPart is removeRows for a part that is then submitted to record the refusal.
 func (r *requestState) trimBinaryPart(part *binaryPart) {
 	slices.Sort(part.RefusedRows)
-	for ordinal, rows := 0, part.Command[row.BatchHeaderBytes:]; part.Outcome == replica.SeriesLimit && len(rows) > 0; ordinal++ {
+	for ordinal, rows := 0, part.Command[row.BatchHeaderBytes:]; len(rows) > 0; ordinal++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		if _, isRefused := slices.BinarySearch(part.RefusedRows, ordinal); isRefused {
@@ -138,28 +130,9 @@ func (r *requestState) trimBinaryPart(part *binaryPart) {
 	part.removeRows()
 }
 
-// removeExpiredRows applies this node's retention floor.
-func (r *requestState) removeExpiredRows(part *binaryPart) {
-	if part.isFinished || part.summary.Times.Min >= r.retentionFloor {
-		return
-	}
-	part.Outcome = replica.Expired
-	for ordinal, rows := 0, part.Command[row.BatchHeaderBytes:]; len(rows) > 0; ordinal++ {
-		var current row.Row
-		current, rows = row.NextRow(rows)
-		if current.Timestamp() < r.retentionFloor {
-			part.RefusedRows = append(part.RefusedRows, ordinal)
-		}
-	}
-	if len(part.RefusedRows) == 0 { // The directory has refused the expired rows.
-		return
-	}
-	part.removeRows()
-}
-
 // prepareCancellation makes a part that has arrived without rows cancel its batch ID.
 func (r *requestState) prepareCancellation(part *binaryPart) {
-	part.omissions.Fingerprints = binary.LittleEndian.AppendUint64(nil, row.CancellationFingerprint)
+	part.omissions = binary.LittleEndian.AppendUint64(nil, row.CancellationFingerprint)
 }
 
 func (p *binaryPart) isCanceled() bool {
@@ -183,7 +156,7 @@ func (p *binaryPart) countRows() int {
 // removeRows moves the RefusedRows from the command to a new element of refusals.
 func (p *binaryPart) removeRows() {
 	slices.Sort(p.RefusedRows)
-	removed := refusal{problem: describeRefusal(p.Outcome), firstOmission: p.omissions.Fingerprints.Len()}
+	removed := refusal{problem: describeRefusal(p.Outcome), firstOmission: p.omissions.Len()}
 	header, rows, _ := row.ParseBatch(p.Command) // buildBinaryParts has written the header.
 	header.HasNamedRows = false
 	kept := p.Command[:row.BatchHeaderBytes]
@@ -196,7 +169,7 @@ func (p *binaryPart) removeRows() {
 		if p.ordinals != nil {
 			ordinal = p.ordinals[position]
 		}
-		_, isRefused := slices.BinarySearch(p.RefusedRows, position)
+		rank, isRefused := slices.BinarySearch(p.RefusedRows, position)
 		if !isRefused {
 			header.HasNamedRows = header.HasNamedRows || current.Named()
 			keepsNumberedRow = keepsNumberedRow || !current.Named()
@@ -206,12 +179,9 @@ func (p *binaryPart) removeRows() {
 		}
 		removed.ordinals = append(removed.ordinals, ordinal)
 		removesNumberedRow = removesNumberedRow || !current.Named()
-		switch p.Outcome {
-		case replica.SeriesLimit:
-			p.omissions.Fingerprints = p.omissions.Fingerprints.AppendRow(current)
+		if fingerprint, needsRecord := findFingerprint(&p.Part, rank, current); needsRecord {
+			p.omissions = binary.LittleEndian.AppendUint64(p.omissions, fingerprint)
 			removed.timestamps = append(removed.timestamps, current.Timestamp())
-		case replica.Expired:
-			p.omissions.RequiredFloor = max(p.omissions.RequiredFloor, current.Timestamp()+1)
 		}
 	}
 	if !keepsNumberedRow {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -34,17 +35,21 @@ func (r *requestState) parseIdentifiedRows(sentBucket string, body []byte, parse
 		setContent(sent)
 		return nil
 	}
-	parseWithBucket := func(bucket string) error {
+	parseWithBucket := func(bucket string, permitted *scope.Scope) error {
 		r.resetRows()
 		r.bucket = append(r.bucket[:0], bucket...)
 		setContent(r.bucket)
+		requestScope := r.scope
+		r.scope = permitted
+		defer func() { r.scope = requestScope }()
 		return r.parseRows(body, parse)
 	}
 	preferred, other := string(r.bucket), sentBucket
 	if !r.writer.config.Format.Allows(topology.Format6) { // The next attempt may reach a node of 0.5.0.
 		preferred, other = other, preferred
 	}
-	if err := parseWithBucket(other); err != nil {
+	// These rows only choose the shards to ask. The first parse has checked the scope, under the normalized name.
+	if err := parseWithBucket(other, nil); err != nil {
 		return err
 	}
 	isRecorded, err := r.isBatchRecorded()
@@ -53,7 +58,7 @@ func (r *requestState) parseIdentifiedRows(sentBucket string, body []byte, parse
 	} else if isRecorded {
 		preferred = other
 	}
-	return parseWithBucket(preferred)
+	return parseWithBucket(preferred, r.scope)
 }
 
 // isBatchRecorded reports whether a shard of the staged rows has applied r.key. The rows must be parsed again afterwards.
@@ -76,7 +81,7 @@ func (r *requestState) lookUpBatchID() (isRecorded bool, err error) {
 		header := row.BatchHeader{Key: state.DeriveBatchKey(r.key), HasID: true, Epoch: state.epoch, IsLookup: true}
 		lookups[index] = replica.Part{Shard: state.Shard, Command: row.AppendBatchHeader(nil, header)}
 	}
-	r.writer.config.Engine.Write(lookups, r.deadline, r.isBackfill())
+	r.sendBatches(lookups)
 	for index := range lookups {
 		switch lookup := &lookups[index]; lookup.Outcome {
 		case replica.Committed, replica.Omitted:

@@ -198,7 +198,11 @@ func (r *requestState) splitRows() error {
 		return err
 	}
 	r.linkRecords()
-	commands, err := r.allocateBuffer(r.sumStagedBytes() + len(r.destinations)*row.BatchHeaderBytes)
+	spareBytes := 0 // It lets sendBatches extend a command without a copy.
+	if r.hasSharedKey {
+		spareBytes = row.SharedKeyBytes
+	}
+	commands, err := r.allocateBuffer(r.sumStagedBytes() + len(r.destinations)*(row.BatchHeaderBytes+spareBytes))
 	if err != nil {
 		return err
 	}
@@ -211,8 +215,8 @@ func (r *requestState) splitRows() error {
 		end := offset + row.BatchHeaderBytes + state.sizeBytes
 		state.command = commands[offset : offset+row.BatchHeaderBytes : end]
 		r.putHeader(state.command, state)
-		r.parts = append(r.parts, replica.Part{Shard: state.Shard, Command: commands[offset:end:end]})
-		offset = end
+		r.parts = append(r.parts, replica.Part{Shard: state.Shard, Command: commands[offset : end : end+spareBytes]})
+		offset = end + spareBytes
 	}
 	r.visitStagedRows(func(record *rowRecord, encoded []byte) {
 		if record.destination != noDestination {
@@ -227,6 +231,7 @@ func (r *requestState) splitRows() error {
 func (r *requestState) putHeader(command []byte, state *destinationState) {
 	header := row.BatchHeader{
 		Key: state.DeriveBatchKey(r.key), HasID: r.hasID, HasNamedRows: state.namedRowCount > 0, Epoch: state.epoch, HasCompleteOmissions: r.hasID,
+		ListsExpiredRows: r.listsExpiredRows,
 	}
 	row.PutBatchHeader(command, header)
 }

@@ -109,6 +109,8 @@ type rejections struct {
 	invalidLines []InvalidLine // The first MaxReportedLines, ascending.
 	invalidCount int
 	countByCause [causeCount]int
+	// savedTexts has, by line number, the text of some lines that the parser has accepted.
+	savedTexts map[int][]byte
 }
 
 func (r *rejections) rejectLine(line int, problem lineProblem, text []byte) {
@@ -121,6 +123,9 @@ func (r *rejections) rejectLine(line int, problem lineProblem, text []byte) {
 	}
 	if index > 0 && r.invalidLines[index-1].Line == line && r.invalidLines[index-1].Cause == causeNames[problem.cause] {
 		return // Another sample of the same remote write series.
+	}
+	if text == nil {
+		text = r.savedTexts[line]
 	}
 	message := problem.err.Error()
 	if len(problem.subject) > 0 {

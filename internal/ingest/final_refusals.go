@@ -50,9 +50,12 @@ func (r *requestState) addRefusedTurbine(name sharding.NameHash, route sharding.
 	r.refusedTurbines[name] = route
 }
 
-// addRefusedRow is addRefusedTurbine for a named row, whose source may have no turbine.
-func (r *requestState) addRefusedRow(named row.Row, route sharding.Route) {
-	sourceKey, _ := named.Names()
+// addRefusedRow is addRefusedTurbine for a row, whose source may have no turbine. The shard of a numbered row knows its turbine.
+func (r *requestState) addRefusedRow(refused row.Row, route sharding.Route) {
+	if !refused.Named() {
+		return
+	}
+	sourceKey, _ := refused.Names()
 	if key := r.writer.layout.FindKey(sourceKey); key != (sharding.Key{}) && r.hasID {
 		r.addRefusedTurbine(key.NameTurbine(), route)
 	}

@@ -239,7 +239,8 @@ func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, p
 		if p.request.hasID {
 			return 0, 0, &lineProblem{cause: causeMissingTimestamp, err: errMissingTimestamp}
 		}
-		return p.defaultTimestamp, newline, p.request.checkTimestamp(p.defaultTimestamp)
+		p.request.observeTimestamp(p.defaultTimestamp)
+		return p.defaultTimestamp, newline, nil
 	}
 	if position == valueEnd {
 		return 0, 0, &lineProblem{cause: causeSyntax, err: errAfterValue}
@@ -252,10 +253,10 @@ func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, p
 	if err != nil {
 		return 0, 0, &lineProblem{cause: causeTimestamp, err: err}
 	}
-	problem = p.request.checkTimestamp(timestamp)
-	if size := newline + 1 - valueEnd; problem == nil && size <= paddingBytes {
+	p.request.observeTimestamp(timestamp)
+	if size := newline + 1 - valueEnd; size <= paddingBytes {
 		p.previousEnd = text.stringAt(valueEnd, size)
 		p.previousTimestamp = timestamp
 	}
-	return timestamp, newline, problem
+	return timestamp, newline, nil
 }

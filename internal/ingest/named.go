@@ -42,7 +42,7 @@ func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, pr
 	output, fieldCount, newline, problem := p.encodeNamedLine(start)
 	if problem.cause == causeNone {
 		p.request.addNamedRow(output, p.key, hash, p.line, fieldCount)
-	} else if problem.cause != causeRetention { // A malformed line names no series, and must not cost a scoped writer its other lines.
+	} else { // A malformed line names no series, and must not cost a scoped writer its other lines.
 		p.request.scopeViolation = earlierViolation
 	}
 	return newline, problem

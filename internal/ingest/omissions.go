@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 
@@ -19,18 +20,30 @@ const maxUnroutedOmissions = 1 << 18
 
 var errUnroutedOmissions = newError(Rejected, "%v; nothing was stored, raise --directory-limit or run sensorlog directory rebuild", sharding.ErrDirectoryFull)
 
-// omittedLine is a line that the directory or the series limit has refused.
+// omittedLine is a line that the directory, the series limit or a floor has refused.
 type omittedLine struct {
 	timestamp int64
 	line      uint32
 	cause     cause
 }
 
-// omitLine adds named, the row of record, to the omissions of state. reportOmittedLines rejects the line.
-func (r *requestState) omitLine(state *destinationState, record *rowRecord, named row.Row, cause cause) {
+// omitLine adds the row of record, which has fingerprint and timestamp, to the omissions of state. reportOmittedLines rejects the line.
+func (r *requestState) omitLine(state *destinationState, record *rowRecord, fingerprint uint64, timestamp int64, cause cause) {
 	r.hasOmittedLines = true
-	state.omittedRows = state.omittedRows.AppendRow(named)
-	state.omittedLines = append(state.omittedLines, omittedLine{named.Timestamp(), record.line, cause})
+	state.omittedRows = binary.LittleEndian.AppendUint64(state.omittedRows, fingerprint)
+	state.omittedLines = append(state.omittedLines, omittedLine{timestamp, record.line, cause})
+}
+
+// findFingerprint returns the fingerprint of refused, the row of part.RefusedRows[rank], if the shard must record its refusal.
+func findFingerprint(part *replica.Part, rank int, refused row.Row) (fingerprint uint64, needsRecord bool) {
+	switch {
+	case part.Outcome == replica.SeriesLimit: // Only a named row defines a series.
+		sourceKey, _ := refused.Names()
+		return row.FingerprintNamedRow(refused, sourceKey), true
+	case part.Outcome == replica.Expired && part.ExpiredFingerprints != nil:
+		return part.ExpiredFingerprints.At(rank), true
+	}
+	return 0, false
 }
 
 // omitReservedRows adds each row that the directory has refused to the omissions of its result of findReservedRoutes.
@@ -44,7 +57,7 @@ func (r *requestState) omitReservedRows(reservedRoutes map[int]sharding.Route) {
 		if record.destination == noDestination {
 			sourceKey, _ := row.Row(encoded).Names()
 			index := r.useRoute(r.refusedTurbines[r.writer.layout.FindKey(sourceKey).NameTurbine()])
-			r.omitLine(&r.destinations[index], record, encoded, causeDirectoryLimit)
+			r.omitLine(&r.destinations[index], record, row.FingerprintNamedRow(encoded, sourceKey), row.Row(encoded).Timestamp(), causeDirectoryLimit)
 		}
 	})
 }
@@ -61,6 +74,8 @@ func (r *requestState) reportOmittedLines(part *replica.Part) {
 		case part.HasStoredOmission(firstOrdinal+index, omitted.timestamp):
 		case omitted.cause == causeDirectoryLimit:
 			r.rejectLine(int(omitted.line), directoryLimitProblem, nil)
+		case omitted.cause == causeRetention:
+			r.rejectLine(int(omitted.line), describeRefusal(replica.Expired), nil)
 		default:
 			r.rejectLine(int(omitted.line), describeRefusal(replica.SeriesLimit), nil)
 		}
@@ -86,18 +101,18 @@ func (r *requestState) chargeOmissions() error {
 
 // attachOmissions appends its omissions to the command of each part that has any.
 func (r *requestState) attachOmissions(parts []replica.Part) {
-	if r.invalidCount == 0 && !r.hasOmittedLines || !r.hasID {
+	if !r.hasOmittedLines {
 		return
 	}
 	for index := range parts {
 		part := &parts[index]
-		appendOmissions(part, row.Omissions{Fingerprints: r.findState(part).omittedRows, RequiredFloor: r.requiredFloor})
+		appendOmissions(part, r.findState(part).omittedRows)
 	}
 }
 
-func appendOmissions(part *replica.Part, omissions row.Omissions) {
-	if len(omissions.Fingerprints) > 0 || omissions.RequiredFloor != math.MinInt64 {
-		part.Command = row.AppendOmissions(part.Command, omissions)
+func appendOmissions(part *replica.Part, fingerprints row.Fingerprints) {
+	if len(fingerprints) > 0 {
+		part.Command = row.AppendOmissions(part.Command, row.Omissions{Fingerprints: fingerprints, RequiredFloor: math.MinInt64})
 	}
 }
 

@@ -307,14 +307,11 @@ func (p *remoteParser) parseSample(encoded []byte, source *foundSource, hash sou
 		return err
 	}
 	timestamp := milliseconds * int64(time.Millisecond)
-	problem := timestampRangeProblem
-	if timestamp/int64(time.Millisecond) == milliseconds {
-		problem = r.checkTimestamp(timestamp)
-	}
-	if problem != nil {
-		r.rejectLine(p.ordinal, *problem, nil)
+	if timestamp/int64(time.Millisecond) != milliseconds {
+		r.rejectLine(p.ordinal, *timestampRangeProblem, nil)
 		return nil
 	}
+	r.observeTimestamp(timestamp)
 	r.spellingBytes += p.labelBytes
 	kind, compactBits := row.CompactFloat(math.Float64frombits(valueBits))
 	payload := row.Payload(kind, compactBits)

@@ -54,15 +54,6 @@ func (r *requestState) runParser(body []byte, parse func() error) error {
 	if err := parse(); err != nil {
 		return err
 	}
-	if r.requiredFloor != math.MinInt64 {
-		if isLowered, err := r.confirmRetentionFloor(); err != nil {
-			return err
-		} else if isLowered {
-			r.resetRows()
-			r.requiredFloor = math.MinInt64
-			return r.runParser(body, parse)
-		}
-	}
 	return r.checkParsedScope()
 }
 

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"errors"
 	"time"
 	"unsafe"
@@ -24,17 +25,23 @@ type requestState struct {
 	parser lineParser
 	lookup sourceLookup
 
-	bucket         []byte // Empty for the default bucket.
-	key            row.BatchKey
-	hasID          bool
+	bucket []byte // Empty for the default bucket.
+	key    row.BatchKey
+	hasID  bool
+	// sharedKey is valid if hasSharedKey; see row.AppendSharedKey.
+	sharedKey    row.BatchKey
+	hasSharedKey bool
+	// listsExpiredRows is row.BatchHeader.ListsExpiredRows.
+	listsExpiredRows bool
+	// retentionFloor is Config.RetentionFloor, and hasOldRows means that a row precedes it.
 	retentionFloor int64
-	requiredFloor  int64 // See row.Omissions.
+	hasOldRows     bool
 	readingCount   int
 	scope          *scope.Scope
 	scopeViolation *Error // Set by checkSeries.
 	// refusesPartialWrite is Request.RefusesPartialWrite.
 	refusesPartialWrite bool
-	// hasMalformedLines means that the parser has rejected lines, and none for its age.
+	// hasMalformedLines means that the parser has rejected lines.
 	hasMalformedLines bool
 	// fragmentCount is the number of rows that may share their source and timestamp with others.
 	fragmentCount int
@@ -92,32 +99,30 @@ type rowRecord struct {
 	nameChecksum row.NameChecksum // Zero for a named row.
 }
 
-var (
-	errRetention     = errors.New("the timestamp is older than the retention period")
-	retentionProblem = &lineProblem{cause: causeRetention, err: errRetention}
-)
+var errRetention = errors.New("the timestamp is older than the retention period")
 
-// checkTimestamp accounts for the timestamp of an otherwise valid row. A refused
-// row counts too, so that retries agree on key.MaxTimestamp when the floor moves.
-func (r *requestState) checkTimestamp(timestamp int64) *lineProblem {
+// observeTimestamp accounts for the timestamp of an otherwise valid row.
+func (r *requestState) observeTimestamp(timestamp int64) {
 	r.key.MaxTimestamp = max(r.key.MaxTimestamp, timestamp)
-	if timestamp < r.retentionFloor {
-		r.requiredFloor = max(r.requiredFloor, timestamp+1)
-		return retentionProblem
-	}
-	return nil
+	r.hasOldRows = r.hasOldRows || timestamp < r.retentionFloor
 }
 
-// confirmRetentionFloor precedes the refusal of a row below r.retentionFloor, and reports whether it has lowered that floor.
-func (r *requestState) confirmRetentionFloor() (isLowered bool, err error) {
-	confirmFloor := r.writer.config.ConfirmRetentionFloor
-	if confirmFloor == nil {
-		return false, nil
+// saveOldLines copies the start of the first lines that a shard will probably refuse as expired, because body is freed before that.
+func (r *requestState) saveOldLines(body []byte) {
+	if !r.hasOldRows || !r.hasTextLines {
+		return
 	}
-	r.slot.Release()
-	previous := r.retentionFloor
-	r.retentionFloor = min(previous, confirmFloor())
-	return r.retentionFloor < previous, r.acquireSlot()
+	r.savedTexts = map[int][]byte{}
+	bodyLine := 1
+	r.visitStagedRows(func(record *rowRecord, encoded []byte) {
+		if len(r.savedTexts) < MaxReportedLines && row.Row(encoded).Timestamp() < r.retentionFloor {
+			for ; bodyLine < int(record.line); bodyLine++ {
+				_, body, _ = bytes.Cut(body, []byte{'\n'})
+			}
+			text, _, _ := bytes.Cut(body[:min(len(body), maxReportedTextBytes)], []byte{'\n'})
+			r.savedTexts[bodyLine] = bytes.Clone(text)
+		}
+	})
 }
 
 // addRow accepts extended, which is rows and one more row.

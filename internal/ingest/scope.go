@@ -230,8 +230,8 @@ func (r *requestState) checkDemands(demands []sharding.Demand) error {
 	return nil
 }
 
-// hashBatchIdentity returns a half of a row.BatchKey. Each scope has its own batch IDs, and
-// a cryptographic hash, so that a scoped client cannot construct the key of another's batch.
+// hashBatchIdentity returns a half of a row.BatchKey. Each scope has its own batch IDs, and a cryptographic hash, so that
+// a scoped client cannot cause a conflict with another's batch. The shared key recognizes equal content in any scope.
 func (r *requestState) hashBatchIdentity(identity []byte) uint64 {
 	if r.scope == nil {
 		return xxh3.Hash(identity)

@@ -111,7 +111,7 @@ func (r *requestState) writeParts(parts []replica.Part) {
 		parts[index].Scope = r.scope.Key()
 	}
 	write := r.flow.writeWindow.beginWrite(sumCommandBytes(parts), r.hasBusyShard)
-	r.writer.config.Engine.Write(parts, r.deadline, r.isBackfill())
+	r.sendBatches(parts)
 	now := time.Now()
 	var committedBytes int64
 	for index := range parts {
@@ -121,6 +121,20 @@ func (r *requestState) writeParts(parts []replica.Part) {
 		}
 	}
 	r.flow.writeWindow.endWrite(write, now, committedBytes, r.flow.window.IsShedding(admission.LiveWrite))
+}
+
+// sendBatches gives each of parts, which are batch commands of the request, its outcome.
+func (r *requestState) sendBatches(parts []replica.Part) {
+	for index := 0; r.hasSharedKey && index < len(parts); index++ {
+		header, _, _ := row.ParseBatch(parts[index].Command)
+		// Destination.DeriveBatchKey has combined a salt with both halves of r.key by XOR.
+		salt := header.Key.ID ^ r.key.ID
+		parts[index].Command = row.AppendSharedKey(parts[index].Command, row.BatchKey{ID: r.sharedKey.ID ^ salt, Content: r.sharedKey.Content ^ salt})
+	}
+	r.writer.config.Engine.Write(parts, r.deadline, r.isBackfill())
+	for index := 0; r.hasSharedKey && index < len(parts); index++ {
+		parts[index].Command = row.RemoveSharedKey(parts[index].Command)
+	}
 }
 
 func (r *requestState) observeEpoch(part *replica.Part) {
@@ -180,7 +194,7 @@ var errSeriesLimit = errors.New("a new series would exceed the series limit, whi
 func describeRefusal(outcome replica.Outcome) lineProblem {
 	switch outcome {
 	case replica.Expired:
-		return *retentionProblem
+		return lineProblem{cause: causeRetention, err: errRetention}
 	case replica.Omitted:
 		return lineProblem{cause: causeEarlierAttempt, err: errOmitted}
 	default:
@@ -198,13 +212,14 @@ func (r *requestState) removeRefusedRows(part *replica.Part, state *destinationS
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		record := &r.records[*link]
-		if _, refused := slices.BinarySearch(part.RefusedRows, ordinal); !refused {
+		rank, isRefused := slices.BinarySearch(part.RefusedRows, ordinal)
+		if !isRefused {
 			kept = append(kept, current...)
 			link = &record.next
 			continue
 		}
-		if part.Outcome == replica.SeriesLimit && r.hasID { // Expired recurs, or becomes Omitted once the series are kept.
-			r.omitLine(state, record, current, causeSeriesLimit)
+		if fingerprint, needsRecord := findFingerprint(part, rank, current); needsRecord && r.hasID {
+			r.omitLine(state, record, fingerprint, current.Timestamp(), describeRefusal(part.Outcome).cause)
 			r.addRefusedRow(current, sharding.Route{Destination: state.Destination, Epoch: state.epoch})
 		} else {
 			r.rejectLine(int(record.line), describeRefusal(part.Outcome), nil)

@@ -82,11 +82,9 @@ type Config struct {
 	BatchDelay time.Duration
 	// Memory is the node's budget, for requests in flight and for the source cache, which needs about 55 bytes and the key per source.
 	Memory *memory.Budget
-	// RetentionFloor returns the oldest timestamp that may be written. Nil accepts all.
+	// RetentionFloor, unless nil, estimates the oldest timestamp that may be written. Only a shard refuses an older line;
+	// the Writer just saves its text for the answer.
 	RetentionFloor func() int64
-	// ConfirmRetentionFloor, unless nil, returns a floor that is not too high, as RetentionFloor may be after a change of the kept series.
-	// It may block for half a second, and is called only for a request with a row below RetentionFloor.
-	ConfirmRetentionFloor func() int64
 	// Format is the cluster's. Nil means the newest.
 	Format     *topology.ClusterFormat
 	Registerer prometheus.Registerer // Optional.
@@ -235,12 +233,18 @@ func (r *requestState) beginRequest(request *Request) error {
 	r.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
 	r.hasID = request.BatchID != ""
 	r.refusesPartialWrite = request.RefusesPartialWrite
+	isFormat7 := r.writer.config.Format.Allows(topology.Format7)
+	r.listsExpiredRows = r.hasID && isFormat7
+	r.hasSharedKey = r.hasID && isFormat7 && r.scope != nil
 	if r.hasID {
 		r.key.ID = r.hashBatchIdentity([]byte(request.BatchID))
 	}
+	if r.hasSharedKey {
+		r.sharedKey.ID = xxh3.HashString(request.BatchID)
+	}
 	r.cache = r.writer.cache.Load()
 	r.retentionFloor = math.MinInt64
-	r.requiredFloor = math.MinInt64
+	r.hasOldRows = false
 	r.directoryEpoch = r.writer.router.DirectoryEpoch()
 	if r.writer.config.RetentionFloor != nil {
 		r.retentionFloor = r.writer.config.RetentionFloor()
@@ -254,7 +258,12 @@ func (r *requestState) setContent(protocol Protocol, precision time.Duration, fi
 	for _, number := range [...]uint64{r.key.ID, uint64(protocol), uint64(precision), fingerprint} {
 		identity = binary.LittleEndian.AppendUint64(identity, number)
 	}
-	r.key.Content = r.hashBatchIdentity(append(identity, bucket...))
+	identity = append(identity, bucket...)
+	r.key.Content = r.hashBatchIdentity(identity)
+	if r.hasSharedKey {
+		binary.LittleEndian.PutUint64(identity, r.sharedKey.ID)
+		r.sharedKey.Content = xxh3.Hash(identity)
+	}
 }
 
 // writeParsedRows calls parse, which stages the rows of body, and writes them.
@@ -272,10 +281,11 @@ func (r *requestState) writeParsedRows(request *Request, protocol Protocol, prec
 	if err != nil {
 		return err
 	}
-	r.hasMalformedLines = r.invalidCount > 0 && r.requiredFloor == math.MinInt64
+	r.hasMalformedLines = r.invalidCount > 0
 	if r.refusesPartialWrite && r.invalidCount > 0 && !r.hasID { // With an ID, another attempt may have stored lines.
 		return r.reportRejections(request, false)
 	}
+	r.saveOldLines(body)
 	r.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.
 	if err := r.splitRows(); err != nil {
 		return err

@@ -188,8 +188,8 @@ func TestChangedEpochInvalidatesCachedIDs(t *testing.T) {
 }
 
 func TestSeriesLimitAndRetentionRefuseOnlyTheirLines(t *testing.T) {
-	engine := &ingesttest.Engine{SeriesLimit: 2}
-	writer := NewWriter(Config{ShardCount: 1, Engine: engine, Memory: newTestBudget(1 << 20), RetentionFloor: func() int64 { return 10 }})
+	engine := &ingesttest.Engine{SeriesLimit: 2, Floor: 10}
+	writer := NewWriter(Config{ShardCount: 1, Engine: engine, Memory: newTestBudget(1 << 20)})
 	for range 2 { // The retry must report the same lines.
 		err := writer.WriteLines(newRequestWithID("id", "m a=1 10\nn x=1,y=1 10\nm a=9 9\no b=2 10\np c=3 10"))
 		if lines := listInvalidLines(t, err); !slices.Equal(lines, []int{2, 3, 5}) {

@@ -227,9 +227,8 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.Layout().ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[clustermap.RestoredFromRecordKey],
-		BatchDelay:            config.MaxBatchDelay,
-		RetentionFloor:        func() int64 { return n.Retention.WriteFloor() },
-		ConfirmRetentionFloor: func() int64 { return n.Retention.ConfirmWriteFloor() },
+		BatchDelay:     config.MaxBatchDelay,
+		RetentionFloor: func() int64 { return n.Retention.WriteFloor() },
 	})
 	n.Queries = query.NewService(query.Config{
 		Router: n.Router, Node: id, Engine: n.Engine, Transport: n.transport,

@@ -28,7 +28,7 @@ var directoryMutants = []mutant{
 		{"replication/replica/proposals.go", "if epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term)) {", "if sharding.ShardEpochOf(epoch) == consensus.EpochOf(g.term) {"},
 	}},
 	{"shard stores a batch without a line that its floor still accepts", "simulation.TestRetryReportsALineThatOnlyOneNodeHasExpired", false, []substitution{
-		{"replication/replica/proposals.go", "g.lacksFloor(row.ParseOmissions(command).RequiredFloor)", "false"},
+		{"replication/replica/proposals.go", "row.ParseOmissions(command).RequiredFloor > g.store.ReadingsFloor()", "false"},
 	}},
 	{"reader ignores the directory epoch", "simulation.TestMarkersOfAnEarlierDirectoryEpochAreNotTrusted", false, []substitution{
 		{"cluster/directory/reads.go", "result.Snapshot.FindDirectoryEpoch(sharding.DirectoryEpochOf(c.Epoch))", "sharding.DirectoryEpochOf(c.Epoch)"},

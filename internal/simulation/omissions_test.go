@@ -9,13 +9,15 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
-// TestRetryReportsALineThatOnlyOneNodeHasExpired gives one writer a retention floor before the shards and the other writer have it.
+// TestRetryReportsALineThatOnlyOneNodeHasExpired has a writer that acts like 0.6.0: it omits a line for a floor that no shard has yet.
 func TestRetryReportsALineThatOnlyOneNodeHasExpired(t *testing.T) {
 	runDirectoryScript(t, 1, nil, func(r *directoryRun) {
 		r.startScriptedCluster()
@@ -27,9 +29,10 @@ func TestRetryReportsALineThatOnlyOneNodeHasExpired(t *testing.T) {
 		body := fmt.Sprintf("scada,farm=f0,turbine=t0 number=0i %d\n", floor-1) + r.encodeUpload(&upload{readings: []*fleetReading{retained}})
 		r.runTask(5, func(f *frontend) {
 			engine := (*frontendEngine)(f)
+			var format topology.ClusterFormat
 			informed := ingest.NewWriter(ingest.Config{
-				ShardCount: r.config.ShardCount, ShardKey: r.config.ShardKey, Router: f.router, Engine: engine,
-				Queue: admission.NewQueue(4), Memory: memory.NewBudget(1 << 30), RetentionFloor: func() int64 { return floor },
+				ShardCount: r.config.ShardCount, ShardKey: r.config.ShardKey, Router: f.router, Engine: &trimmingEngine{Engine: engine, floor: floor},
+				Queue: admission.NewQueue(4), Memory: memory.NewBudget(1 << 30), Format: &format,
 			})
 			requireClass := func(writer *ingest.Writer, expected ingest.ErrorClass) {
 				err := writer.WriteLines(&ingest.Request{Body: strings.NewReader(body), ContentLength: int64(len(body)), BatchID: "partial"})
@@ -48,4 +51,21 @@ func TestRetryReportsALineThatOnlyOneNodeHasExpired(t *testing.T) {
 			r.fail("no shard has applied line 2")
 		}
 	})
+}
+
+// trimmingEngine refuses the rows below floor by itself, and submits the others with that row.Omissions.RequiredFloor.
+type trimmingEngine struct {
+	ingest.Engine
+	floor int64
+}
+
+func (e *trimmingEngine) Write(parts []replica.Part, deadline time.Time, isBackfill bool) {
+	part := &parts[0]
+	_, rows, _ := row.ParseBatch(part.Command)
+	if part.RefusedRows = store.FindRowsBelow(rows, e.floor); len(part.RefusedRows) > 0 {
+		part.Outcome = replica.Expired
+		return
+	}
+	part.Command = row.AppendOmissions(part.Command, row.Omissions{RequiredFloor: e.floor})
+	e.Engine.Write(parts, deadline, isBackfill)
 }

@@ -47,6 +47,8 @@ type WriteRequest struct {
 	Body    []byte
 	BatchID string // The Idempotency-Key header, if not empty.
 	UseGzip bool
+	// RefusesPartialWrite sets accept_partial=false.
+	RefusesPartialWrite bool
 
 	isCompressed bool
 }
@@ -79,6 +81,9 @@ func (c *Client) Write(baseURL string, write WriteRequest) WriteResult {
 	request, err := http.NewRequest(http.MethodPost, baseURL+"/api/v2/write?bucket=default&precision=ns", bytes.NewReader(write.Body))
 	if err != nil {
 		return WriteResult{IsUnsent: true, Message: err.Error()}
+	}
+	if write.RefusesPartialWrite {
+		request.URL.RawQuery += "&accept_partial=false"
 	}
 	request.GetBody = nil // Otherwise net/http silently replays a request with an Idempotency-Key.
 	if write.BatchID != "" {

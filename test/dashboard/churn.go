@@ -37,15 +37,7 @@ type churningFarm struct {
 	// observedFloor is the floor above which the current change stays.
 	observedFloor atomic.Int64
 	isKept        bool
-	retryable     []sentBatch
-}
-
-type sentBatch struct {
-	request  apiclient.WriteRequest
-	floor    int64
-	turbines []*turbine
-	// isKept means that a retry must succeed below the floor too. It may get 400 for lines that were deleted before the selector was set.
-	isKept bool
+	retryable     []apiclient.WriteRequest
 }
 
 func (w *Workload) startChurn(ctx context.Context) {
@@ -120,9 +112,6 @@ func (w *Workload) raiseFloor(ctx context.Context, baseURL string, farms []*chur
 	for retry := 0; retry < 3 && result.Status == http.StatusConflict && strings.Contains(result.Message, "another request has changed the retention settings"); retry++ {
 		result = w.client.PostForm(baseURL+"/api/v1/retention", parameters)
 	}
-	if result.Status == http.StatusOK {
-		w.hasKeptSelector.Store(true)
-	}
 	return result
 }
 
@@ -138,13 +127,7 @@ func (f *churningFarm) changeData(ctx context.Context) error {
 	t := drawRecentTurbine(f.random, f.turbines[:f.activeCount])
 	fields := pickRandom(f.random, allFields, allFields, []int{f.random.IntN(3)})
 	_, usesLines := f.sender.(*lineSender)
-	choice := f.random.IntN(100)
-	if isDeletion := choice < 24; isDeletion && !f.hasKeptSelector.Load() {
-		for index, batch := range f.retryable {
-			f.retryable[index].isKept = batch.isKept && !slices.Contains(batch.turbines, t)
-		}
-	}
-	switch {
+	switch choice := f.random.IntN(100); {
 	case choice < 12:
 		return f.deleteReadings(ctx, t, fields, f.drawDeletedRange())
 	case choice < 18:
@@ -189,19 +172,17 @@ func (f *churningFarm) writeRuns(ctx context.Context, turbines ...*turbine) erro
 	err := f.sendRows(ctx, rows)
 	lines, usesLines := f.sender.(*lineSender)
 	if usesLines {
-		f.retryable = append(f.retryable, sentBatch{lines.lastRequest, f.observedFloor.Load(), turbines, f.isKept})
+		f.retryable = append(f.retryable, lines.lastRequest)
 	}
 	return err
 }
 
-// repeatEarlierBatch must change nothing, also after a correction or a deletion.
+// repeatEarlierBatch must succeed and change nothing, also after a correction, a deletion or the expiry of its readings.
 func (f *churningFarm) repeatEarlierBatch(ctx context.Context) error {
-	f.retryable = slices.DeleteFunc(f.retryable, func(batch sentBatch) bool { return !batch.isKept && batch.floor < f.observedFloor.Load() })
 	if len(f.retryable) == 0 {
 		return nil
 	}
-	batch := pickRandom(f.random, f.retryable...)
-	return f.sendLines(ctx, "write_repeated", batch.request)
+	return f.sendLines(ctx, "write_repeated", pickRandom(f.random, f.retryable...))
 }
 
 // drawDeletedRange returns whole days near the floor, or any range above it.

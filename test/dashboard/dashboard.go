@@ -59,8 +59,6 @@ type Workload struct {
 	// floor is no lower than the cluster's readings floor. It starts at firstFloor.
 	floor      atomic.Int64
 	firstFloor int64
-	// hasKeptSelector is set once the cluster has acknowledged keptSelector.
-	hasKeptSelector atomic.Bool
 	// writeEndTime is 0 until Finish sets it to just after the newest live rows.
 	writeEndTime atomic.Int64
 

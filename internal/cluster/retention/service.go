@@ -73,8 +73,6 @@ type Service struct {
 	current atomic.Pointer[settings]
 	checked atomic.Pointer[checkedProblem]
 	clock   clockWatch
-
-	confirmation floorConfirmation
 }
 
 // NewService returns a Service for a node that is a member of a cluster.
@@ -345,7 +343,11 @@ func (s *Service) writeSettings(shards []topology.ShardID, current settings) err
 			return err
 		}
 	}
-	return s.writeCommand(shards, store.EncodeRetention(current.Floors.Readings, current.Floors.Rollups))
+	encodeRetention := store.EncodeRetention
+	if s.config.Format.Allows(topology.Format7) {
+		encodeRetention = store.EncodeListingRetention
+	}
+	return s.writeCommand(shards, encodeRetention(current.Floors.Readings, current.Floors.Rollups))
 }
 
 // PrepareShards returns nil once shards have logged the floors and the selectors that were committed before the call.

@@ -17,6 +17,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 )
 
 // Reading identifies a reading. Series has the form field{name=value,name=value}.
@@ -29,6 +30,8 @@ type Reading struct {
 // while no Write is running.
 type Engine struct {
 	SeriesLimit int // Per shard; 0 for none.
+	// Floor, unless 0, is the timestamp below which rows are expired.
+	Floor int64
 	// Intercept, if set, replaces the handling of a part, other than a source lookup. apply is the normal handling.
 	Intercept func(part *replica.Part, backfill bool, apply func())
 
@@ -168,12 +171,20 @@ func (e *Engine) applyPart(part *replica.Part) {
 		part.Outcome = replica.Dropped
 		return
 	}
-	part.RefusedRows, err = target.checkRows(rows, e.SeriesLimit)
+	refusedRows, err := target.checkRows(rows, e.SeriesLimit)
 	if err != nil {
 		part.Outcome = replica.Invalid
 		part.Reason = err.Error()
 		return
 	}
+	if expiredRows := store.FindRowsBelow(rows, e.Floor); e.Floor != 0 && len(expiredRows) > 0 {
+		part.Outcome, part.RefusedRows = replica.Expired, expiredRows
+		if header.ListsExpiredRows {
+			part.ExpiredFingerprints = dedup.FingerprintRows(rows, expiredRows, target.names)
+		}
+		return
+	}
+	part.RefusedRows = refusedRows
 	content, isRetry := target.contentByID[header.Key.ID]
 	switch {
 	case len(part.RefusedRows) > 0:

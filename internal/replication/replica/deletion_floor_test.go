@@ -29,13 +29,23 @@ func TestLeaderRefusesADeletionThatTheFloorWouldShrink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newHostMesh(t)
-			// The floor is appended while the deletion is being resolved.
-			deletion := m.startCommand(originNode, encodeTestDeletion(t, test.times))
 			m.startCommand(originNode, store.EncodeRetention(segment.Day, 0))
+			deletion := m.startCommand(originNode, encodeTestDeletion(t, test.times))
 			m.runTicks(2 * HeartbeatTicks)
 			if deletion.Outcome != test.expected || test.expected == Invalid && !strings.Contains(deletion.Reason, "midnight") {
 				t.Fatalf("outcome is %d with reason %q, expected %d", deletion.Outcome, deletion.Reason, test.expected)
 			}
 		})
+	}
+}
+
+// Other shards may have applied the deletion, and its repetition would be refused.
+func TestFloorDoesNotOvertakeAQueuedDeletion(t *testing.T) {
+	m := newHostMesh(t)
+	deletion := m.startCommand(originNode, encodeTestDeletion(t, row.TimeRange{Min: segment.Hour, Max: 2*segment.Hour - 1}))
+	floor := m.startCommand(originNode, store.EncodeRetention(segment.Day, 0))
+	m.runTicks(4 * HeartbeatTicks)
+	if deletion.Outcome != Committed || floor.Outcome != Committed {
+		t.Fatalf("the deletion has the outcome %d (%s) and the floor %d, expected %d for both", deletion.Outcome, deletion.Reason, floor.Outcome, Committed)
 	}
 }

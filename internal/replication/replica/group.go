@@ -46,10 +46,7 @@ type group struct {
 	seriesRefusalExpiry uint64
 	expiredSeries       expiredSeries
 	reads               []pendingRead
-	// proposedFloor is the greatest readings floor that this replica has appended as the leader of term.
-	proposedFloor int64
-	// keepChangeIndex is the last entry that it has appended in term and that may change the floor of a kept series.
-	keepChangeIndex topology.LogIndex
+	retention           retentionBarrier
 	// proposedDirectoryEpoch is the greatest directory epoch of any command that this replica has appended.
 	proposedDirectoryEpoch sharding.DirectoryEpoch
 
@@ -154,7 +151,7 @@ func (g *group) prefetchCommitted() {
 // handleLeaderChange runs before further entries are applied, because another
 // leader may have replaced the entries that the waiters refer to.
 func (h *Host) handleLeaderChange(g *group) {
-	g.proposedFloor, g.keepChangeIndex = math.MinInt64, 0
+	g.retention = retentionBarrier{floor: math.MinInt64}
 	h.proposals.failWaiters(g)
 	g.failReads(ErrNotLeader)
 	g.cancelLeaderTiering()

@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
@@ -33,10 +34,8 @@ type proposal struct {
 	data []byte
 	// nonce is set for a deletion that has one. data then starts with the deletion's ID.
 	nonce *DeletionNonce
-	// checkedThrough is the last index of the segments that a disk lookup has searched.
-	checkedThrough topology.LogIndex
-	// isPartialOnDisk means that a disk lookup has found the batch, with omitted rows.
-	isPartialOnDisk bool
+	// checkedThrough has, for each key of filterBatchID, the last index of the segments that a disk lookup has searched.
+	checkedThrough [2]topology.LogIndex
 	// reservedBytes is the memory that the series which data defines may take, and reservedSeriesCount bounds their number.
 	reservedBytes       int64
 	reservedSeriesCount int
@@ -66,6 +65,8 @@ type waiter struct {
 	// key is set if the entry at index has a batch ID.
 	key    row.BatchKey
 	hasKey bool
+	// sharedContent is that of row.ParseSharedKey.
+	sharedContent uint64
 	// isPartial means that the entry omits rows of its batch.
 	isPartial bool
 	// isOriginal is false for a copy of an entry at or before index, whose resolution is not the copy's.
@@ -140,6 +141,8 @@ func (h *proposalHandler) handleCommand(g *group, p *proposal) {
 		h.answer(g, p, Invalid, []byte("the sender's cluster map lacks the added shards"))
 	case store.IsDeletion(p.data[RequestIDBytes:]):
 		h.deletions.queueDeletion(g, p)
+	case g.overtakesDeletion(p.data[RequestIDBytes:]):
+		h.answer(g, p, frame.NotReady, []byte("the floor is waiting for a deletion"))
 	default:
 		h.appendCommand(g, p, row.BatchHeader{})
 	}
@@ -201,48 +204,6 @@ func (h *proposalHandler) answerDuplicate(g *group, p *proposal, index topology.
 	}
 }
 
-// answerAppliedBatch confirms p, whose batch ID has been applied. recordedOmissions lists those of p that the store has too.
-func (h *proposalHandler) answerAppliedBatch(g *group, p *proposal, recordedOmissions []int) {
-	if g.hasKeptRows(p) {
-		h.lookUpKeptRows(g, *p, recordedOmissions)
-		return
-	}
-	h.confirmAppliedBatch(g, p, recordedOmissions)
-}
-
-func (h *proposalHandler) confirmAppliedBatch(g *group, p *proposal, recordedOmissions []int) {
-	header, _, _ := row.ParseBatch(p.data[RequestIDBytes:]) // handleBatch has checked it.
-	if len(recordedOmissions) == p.countOmissions() {
-		h.answerDuplicate(g, p, 0)
-		return
-	}
-	if h.options.Shared.NeedsCompletenessRecord(header) {
-		h.lookUpCompletenessRecord(g, *p, header.Key, recordedOmissions)
-		return
-	}
-	h.answerRepetition(g, p, recordedOmissions)
-}
-
-// lookUpCompletenessRecord confirms p. It states recordedOmissions only if the applied batch had no others.
-func (h *proposalHandler) lookUpCompletenessRecord(g *group, p proposal, key row.BatchKey, recordedOmissions []int) {
-	var isComplete bool
-	h.runLookup(g, &p, func() (err error) {
-		isComplete, err = g.store.Batches().HasCompleteOmissions(key)
-		return err
-	}, func() {
-		if isComplete {
-			h.answerRepetition(g, &p, recordedOmissions)
-			return
-		}
-		h.answerDuplicate(g, &p, 0)
-	})
-}
-
-func (h *proposalHandler) answerRepetition(g *group, p *proposal, recordedOmissions []int) {
-	h.counters.Duplicates++
-	h.answer(g, p, frame.Repeated, frame.Repetition{ReadingsFloor: g.store.ReadingsFloor(), RecordedOmissions: recordedOmissions}.Encode())
-}
-
 // checkEpoch reports whether command is of another shard epoch, or of an earlier directory epoch
 // than the log's, which it returns. A command of a later directory epoch raises the shard's.
 func (g *group) checkEpoch(command []byte) (directoryEpoch sharding.DirectoryEpoch, isStale bool) {
@@ -264,13 +225,8 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 		h.answerScopeCheck(g, p, header, rows)
 		return
 	}
-	if g.awaitsKeepChange(rows) {
+	if g.awaitsRetentionChange(rows) {
 		h.answer(g, p, frame.NotReady, []byte("old readings are waiting for a change of the retention"))
-		return
-	}
-	// Retention comes first, so that the retry of a trimmed batch is told of its expired rows again.
-	if expiredRows := g.store.FindExpiredRows(rows, g.proposedFloor); len(expiredRows) > 0 {
-		h.answer(g, p, Expired, frame.EncodeOrdinals(expiredRows))
 		return
 	}
 	if err == nil {
@@ -279,14 +235,16 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 	if err == nil && p.Scope != "" {
 		p.farmClaims, err = g.store.CheckScope(header, rows, p.Scope)
 	}
-	switch {
+	switch expiredRows := g.store.FindExpiredRows(rows); {
 	case errors.Is(err, store.ErrOtherFarm):
 		h.answer(g, p, Forbidden, []byte(err.Error()))
 	case errors.Is(err, store.ErrDroppedSeries), errors.Is(err, store.ErrStaleIDs) && (p.NameChecksum != 0 || !header.Untrusted):
 		h.answer(g, p, Dropped, nil)
 	case err != nil:
 		h.answer(g, p, Invalid, []byte(err.Error()))
-	case g.lacksFloor(row.ParseOmissions(command).RequiredFloor):
+	case len(expiredRows) > 0: // The sender omits them, and then learns which of them an earlier attempt has stored.
+		h.answerExpired(g, p, expiredRows, g.store.Catalog())
+	case row.ParseOmissions(command).RequiredFloor > g.store.ReadingsFloor():
 		h.answer(g, p, frame.NotReady, []byte("the shard has not logged the retention floor yet"))
 	case len(p.farmClaims) > 0 && slices.ContainsFunc(g.waiters, func(w waiter) bool { return w.farmClaims.Contradicts(p.farmClaims) }):
 		h.answer(g, p, frame.NotReady, []byte("an uncommitted batch gives a new turbine another farm"))
@@ -333,113 +291,19 @@ func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHea
 	h.appendCommand(g, p, header)
 }
 
-// lacksFloor reports whether the log of g would still accept a timestamp below floor.
-func (g *group) lacksFloor(floor int64) bool {
-	return floor > g.proposedFloor && floor > g.store.ReadingsFloor()
-}
-
-// filterBatchID reports whether it has dealt with p, because its ID is known or needs a disk lookup.
-func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
-	if p.isPartialOnDisk {
-		h.lookUpOmittedRows(g, *p, key)
-		return true
-	}
-	// A command with omissions needs those of the applied batch, which a waiter does not get.
-	isPending, hasOmissions := false, p.countOmissions() > 0
-	for i := range g.waiters {
-		if w := &g.waiters[i]; w.hasKey && w.key.ID == key.ID {
-			if w.key.Content == key.Content && !w.isPartial && !hasOmissions && !g.hasKeptRows(p) {
-				h.answerDuplicate(g, p, w.index)
-				return true
-			}
-			isPending = true
-		}
-	}
-	switch g.store.Batches().Find(key, p.checkedThrough) {
-	case dedup.Applied:
-		h.answerAppliedBatch(g, p, nil)
-	case dedup.Partial:
-		h.lookUpOmittedRows(g, *p, key)
-	case dedup.Conflict:
-		h.answer(g, p, Conflict, nil)
-	case dedup.NeedsDisk:
-		h.lookUpBatch(g, *p, key)
-	default:
-		if !isPending {
-			return false
-		}
-		// The other batch may still be truncated, so neither a conflict nor its omitted rows are final yet.
-		h.answer(g, p, frame.NotReady, nil)
-	}
-	return true
-}
-
-// lookUpBatch searches the segments in the background, and then filters p again.
-func (h *proposalHandler) lookUpBatch(g *group, p proposal, key row.BatchKey) {
-	var state dedup.State
-	h.runLookup(g, &p, func() (err error) {
-		state, p.checkedThrough, err = g.store.Batches().FindOnDisk(key)
-		return err
-	}, func() {
-		if state == dedup.Applied {
-			h.answerAppliedBatch(g, &p, nil)
-			return
-		}
-		p.isPartialOnDisk = state == dedup.Partial
-		h.handleProposal(&p)
-	})
-}
-
-// lookUpOmittedRows answers the retry of a batch that was applied without some rows.
-func (h *proposalHandler) lookUpOmittedRows(g *group, p proposal, key row.BatchKey) {
-	names := g.store.Catalog()
-	var ordinals, recordedOmissions []int
-	var isCanceled bool
-	h.runLookup(g, &p, func() error {
-		header, rows, err := row.ParseBatch(p.data[RequestIDBytes:])
-		if header.IsJoined { // After any refusal its sender sends the rows unjoined.
-			ordinals = []int{0}
-		} else if err == nil {
-			ordinals, err = g.store.Batches().FindOmittedRows(key, rows, names)
-		}
-		if err == nil && len(ordinals) == 0 {
-			isCanceled, err = g.store.Batches().IsCanceled(key)
-		}
-		if omissions := row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints; err == nil && len(ordinals) == 0 && len(omissions) > 0 {
-			recordedOmissions, err = g.store.Batches().FindOmissions(key, omissions)
-		}
-		return err
-	}, func() {
-		if len(ordinals) == 0 && !isCanceled {
-			h.answerAppliedBatch(g, &p, recordedOmissions)
-			return
-		}
-		h.answer(g, &p, Omitted, frame.EncodeOrdinals(ordinals))
-	})
-}
-
-// runLookup calls search in the background, and then finish. It answers p instead if it cannot, or if search fails.
-func (h *proposalHandler) runLookup(g *group, p *proposal, search func() error, finish func()) {
-	if h.lookupCount >= maxLookups {
-		h.answer(g, p, Rejected, fmt.Appendf(nil, "%d batch ID lookups are waiting for the disk", maxLookups))
+// answerExpired refuses the rows of the valid batch p that have the ascending ordinals. p has passed Store.CheckIDs with names.
+func (h *proposalHandler) answerExpired(g *group, p *proposal, ordinals []int, names *catalog.Catalog) {
+	header, rows, _ := row.ParseBatch(p.data[RequestIDBytes:])
+	// A sender that has not learned of topology.Format7 yet can read this answer once the log shows that format.
+	if header.ListsExpiredRows || header.HasID && g.store.HasFixedUnlistedFloor() {
+		h.answer(g, p, frame.ExpiredWithFingerprints, frame.EncodeExpiry(ordinals, dedup.FingerprintRows(rows, ordinals, names)))
 		return
 	}
-	h.lookupCount++
-	h.counters.DiskLookups++
-	p.data = slices.Clone(p.data)
-	var err error
-	h.runGroupJob(g, func() { err = search() }, func() {
-		h.lookupCount--
-		if err != nil {
-			h.answer(g, p, frame.NotReady, []byte(err.Error()))
-			return
-		}
-		finish()
-	})
+	h.answer(g, p, Expired, frame.EncodeOrdinals(ordinals))
 }
 
 func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchHeader) {
-	if err := g.store.CheckDeletion(p.data[RequestIDBytes:], g.proposedFloor); err != nil {
+	if err := g.store.CheckDeletion(p.data[RequestIDBytes:], g.retention.floor); err != nil {
 		h.answer(g, p, Invalid, []byte(err.Error()))
 		return
 	}
@@ -457,17 +321,21 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 	h.counters.Proposals++
 	h.unsentBytes += len(p.data)
 	h.unsyncedBytes += len(p.data)
-	g.proposedFloor = max(g.proposedFloor, store.ParseReadingsFloor(p.data[RequestIDBytes:]))
 	epoch, _ := store.ParseEpoch(p.data[RequestIDBytes:])
 	g.proposedDirectoryEpoch = max(g.proposedDirectoryEpoch, sharding.DirectoryEpochOf(epoch))
 	index := g.core.Propose(consensus.EntryCommand, p.data)
-	g.trackKeepChange(p.data[RequestIDBytes:], index)
+	g.retention.extend(p.data[RequestIDBytes:], index)
 	h.seriesMemory.reservedBytes += p.reservedBytes
 	g.reservedSeriesCount += p.reservedSeriesCount
+	var sharedKey row.BatchKey
+	if header.HasID {
+		sharedKey = row.ParseSharedKey(p.data[RequestIDBytes:], header.Key)
+	}
 	g.waiters = append(g.waiters, waiter{
 		origin: p.origin, attempt: p.Attempt, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true, reservedBytes: p.reservedBytes,
 		reservedSeriesCount: p.reservedSeriesCount,
 		farmClaims:          p.farmClaims,
+		sharedContent:       sharedKey.Content,
 		isPartial:           header.HasID && p.countOmissions() > 0,
 	})
 	h.queueAdvance(g)

@@ -51,10 +51,10 @@ func TestFinalRefusalWaitsForAMajority(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newHostMesh(t)
 			m.nodes[leaderNode].options.SeriesLimitPerShard = 1
-			m.isolateLeader()
 			if test.earlierCommand != nil {
-				m.startCommand(originNode, test.earlierCommand)
+				m.requireRefusedRows(test.earlierCommand, Committed)
 			}
+			m.isolateLeader()
 			part := m.startCommand(originNode, test.command)
 			m.runTicks(HeartbeatTicks)
 			if part.Outcome != Unknown {

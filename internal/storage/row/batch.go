@@ -21,6 +21,7 @@ const (
 	flagIsJoined
 	flagHasCompleteOmissions
 	flagIsLookup
+	flagListsExpiredRows
 )
 
 // BatchKey identifies a request for at-most-once delivery.
@@ -44,6 +45,8 @@ type BatchHeader struct {
 	HasCompleteOmissions bool
 	// IsLookup means that the leader answers the command as a retry or with Absent, and never appends it.
 	IsLookup bool
+	// ListsExpiredRows means that the omissions include each row that was refused as expired. It needs topology.Format7.
+	ListsExpiredRows bool
 }
 
 // AppendBatchHeader appends the start of a batch command; the rows follow it.
@@ -73,6 +76,9 @@ func PutBatchHeader(command []byte, header BatchHeader) {
 	}
 	if header.IsLookup {
 		flags |= flagIsLookup
+	}
+	if header.ListsExpiredRows {
+		flags |= flagListsExpiredRows
 	}
 	command = command[:BatchHeaderBytes]
 	copy(command, []byte{CommandBatch, batchVersion, flags, 0})
@@ -110,6 +116,7 @@ func ParseBatch(command []byte) (header BatchHeader, rows []byte, err error) {
 
 		HasCompleteOmissions: flags&flagHasCompleteOmissions != 0,
 		IsLookup:             flags&flagIsLookup != 0,
+		ListsExpiredRows:     flags&flagListsExpiredRows != 0,
 	}, rows, nil
 }
 

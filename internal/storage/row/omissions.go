@@ -19,10 +19,10 @@ const CancellationFingerprint = 1
 // Omissions describes the rows of a request with a batch ID that were refused before the others were submitted.
 // The shard records them with the ID, so that a retry is not acknowledged without them (journal/partial-batches.md).
 type Omissions struct {
-	// Fingerprints has one element for each row whose refusal may not recur.
+	// Fingerprints has one element for each refused row.
 	Fingerprints Fingerprints
-	// RequiredFloor exceeds the timestamp of every expired row, or is math.MinInt64. A shard whose retention
-	// floor is at least this refuses those rows in every retry.
+	// RequiredFloor is math.MinInt64, unless a node of 0.6.0 or earlier has refused expired rows by itself. It then exceeds
+	// their timestamps, and the command waits until the shard's readings floor has reached it.
 	RequiredFloor int64
 }
 
@@ -76,7 +76,7 @@ func AppendOmissions(command []byte, omissions Omissions) []byte {
 	return command
 }
 
-// RemoveOmissions reverses AppendOmissions, if command has omissions.
+// RemoveOmissions reverses AppendOmissions, if command has omissions. It must have no shared key.
 func RemoveOmissions(command []byte) []byte {
 	rows, _, _ := splitOmissions(command)
 	command[2] &^= flagHasOmissions
@@ -92,6 +92,12 @@ func ParseOmissions(command []byte) Omissions {
 func splitOmissions(command []byte) (rows []byte, omissions Omissions, err error) {
 	rows = command[BatchHeaderBytes:]
 	omissions.RequiredFloor = math.MinInt64
+	if hasSharedKey(command) {
+		if len(rows) < SharedKeyBytes {
+			return nil, omissions, fmt.Errorf("%w: the shared key exceeds the command of %d bytes", ErrMalformed, len(command))
+		}
+		rows = rows[:len(rows)-SharedKeyBytes]
+	}
 	if command[2]&flagHasOmissions == 0 {
 		return rows, omissions, nil
 	}

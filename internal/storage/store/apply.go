@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"unsafe"
@@ -9,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 )
 
@@ -33,7 +35,9 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	}
 	s.mutex.Lock()
 	s.active.RecordIndex(index)
+	hasOldRow := false
 	undefinedCount := s.active.AddRows(rows, s.catalog.Load(), s.floors.Readings, func(encoded row.Row) bool {
+		hasOldRow = true
 		return isRowKept(s.keep, s.floors, s.catalog.Load(), encoded)
 	})
 	if len(s.expiredSeries) > 0 {
@@ -41,8 +45,12 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	}
 	s.definitionStep = s.catalogState.lastStep // Only this goroutine, or an install instead of it, changes that.
 	if header.HasID {
-		recordsCompleteness := header.HasCompleteOmissions && s.shared.NeedsCompletenessRecord(header)
-		s.active.AddBatch(s.shared.recent, header.Key, row.ParseOmissions(command).Fingerprints, recordsCompleteness)
+		answer := dedup.Answer{
+			Omitted: row.ParseOmissions(command).Fingerprints, IsComplete: header.HasCompleteOmissions && s.shared.NeedsCompletenessRecord(header),
+		}
+		// No other batch can have a row below UnlistedFloor, and so a retry that needs this record.
+		answer.ListsExpiredRows = header.ListsExpiredRows && (hasOldRow || len(answer.Omitted) > 0) && s.findUnlistedFloor(s.floors.Readings) != math.MinInt64
+		s.active.AddBatch(s.shared.recent, header.Key, row.ParseSharedKey(command, header.Key), answer)
 	}
 	s.mutex.Unlock()
 	if undefinedCount > 0 { // Only a leader before 0.5.0 appends them.

@@ -41,6 +41,14 @@ func EncodeRetention(readingsFloor, rollupsFloor int64) []byte {
 	return binary.AppendVarint(binary.AppendVarint([]byte{commandRetention, commandVersion}, readingsFloor), rollupsFloor)
 }
 
+// listingFlag ends a result of EncodeListingRetention.
+const listingFlag = 1
+
+// EncodeListingRetention is EncodeRetention for topology.Format7, in which batches list their expired rows; see Store.UnlistedFloor.
+func EncodeListingRetention(readingsFloor, rollupsFloor int64) []byte {
+	return append(EncodeRetention(readingsFloor, rollupsFloor), listingFlag)
+}
+
 // ParseReadingsFloor returns the readings floor of a retention command, and math.MinInt64 for any other command.
 func ParseReadingsFloor(command []byte) int64 {
 	if len(command) < 2 || command[0] != commandRetention || command[1] != commandVersion {
@@ -50,13 +58,11 @@ func ParseReadingsFloor(command []byte) int64 {
 	return rollup.BucketStart(arguments.Varint(), segment.Day)
 }
 
-// FindExpiredRows returns the ordinals of the well-formed rows that Apply would drop, now or once
-// the readings floor has risen to pendingFloor. For kept series it considers only the applied entries.
-func (s *Store) FindExpiredRows(rows []byte, pendingFloor int64) (ordinals []int) {
+// FindExpiredRows returns the ordinals of the well-formed rows that Apply would drop now.
+func (s *Store) FindExpiredRows(rows []byte) (ordinals []int) {
 	s.mutex.Lock()
 	rules, floors := s.keep, s.floors.Raise(s.versions.Current().PurgedFloors)
 	s.mutex.Unlock()
-	floors.Readings = max(floors.Readings, pendingFloor)
 	for ordinal := 0; len(rows) > 0 && floors.Readings != math.MinInt64; ordinal++ {
 		var encoded row.Row
 		encoded, rows = row.NextRow(rows)
@@ -105,8 +111,19 @@ func (s *Store) applyRetention(arguments *segment.Parser) {
 		Readings: rollup.BucketStart(arguments.Varint(), segment.Day),
 		Rollups:  rollup.BucketStart(arguments.Varint(), segment.Day),
 	}
+	rest := *arguments
+	isListing := rest.Uvarint() == listingFlag
+	if isListing {
+		arguments = &rest
+	}
 	if arguments.Finish("retention command") != nil {
 		return
+	}
+	s.mutex.Lock()
+	previousFloor := s.floors.Readings
+	s.mutex.Unlock()
+	if isListing && floors.Readings > previousFloor {
+		s.fixUnlistedFloor(previousFloor)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

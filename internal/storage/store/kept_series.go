@@ -63,13 +63,6 @@ func (s *Store) setKeep(next *keep.Rules) {
 	s.active.ChargeCommand(0)
 }
 
-// HasKeptSeries reports whether any selector of kept series is in force.
-func (s *Store) HasKeptSeries() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.keep.HasSelectors()
-}
-
 // iterateRowSeries yields the series of a named or a numbered row. It yields a zero SourceKey for IDs that names lacks.
 func iterateRowSeries(names *catalog.Catalog, encoded row.Row) iter.Seq[keep.Series] {
 	return func(yield func(keep.Series) bool) {

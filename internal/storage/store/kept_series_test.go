@@ -99,74 +99,8 @@ func TestLaterSelectorLowersOnlyTheFloorOfIntactSeries(t *testing.T) {
 	}
 }
 
-func TestExaminationDoesNotCountAsADeletionOfRefusedRows(t *testing.T) {
-	for _, rollupsFloor := range []int64{math.MinInt64, 2 * segment.Day} {
-		f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
-		f.applyCommand(encodeNamedRows(row.BatchHeader{}, 20*segment.Day, "t0"))
-		f.applyCommand(EncodeRetention(10*segment.Day, rollupsFloor))
-		f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{`{turbine="t0"}`}}))
-		f.applyCommand(f.examineKeptSeries())
-		_, rows, err := row.ParseBatch(encodeNamedRows(row.BatchHeader{}, 5*segment.Day, "t0"))
-		requireNoError(t, err)
-		requireUnstoredRows := func(expected ...int) {
-			t.Helper()
-			for range 2 {
-				if actual, err := f.FindUnstoredRows(t.Context(), rows); err != nil || !slices.Equal(actual, expected) {
-					t.Fatalf("unstored rows = %v with error %v, expected %v", actual, err, expected)
-				}
-				f.compactFiles()
-			}
-		}
-		requireUnstoredRows(0)
-		deletion, err := EncodeDeletion([]string{`{turbine="t0"}`}, row.TimeRange{Min: 5 * segment.Day, Max: 6*segment.Day - 1})
-		requireNoError(t, err)
-		f.applyCommand(deletion)
-		requireUnstoredRows()
-	}
-}
-
-// A deletion below the floor of its series has removed no reading, so it does not explain why a row is missing.
-func TestDeletionBelowASeriesFloorDoesNotConfirmRefusedRows(t *testing.T) {
-	for _, times := range []row.TimeRange{row.AllTime, {Min: 4 * segment.Day, Max: 10*segment.Day - 1}} {
-		f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
-		f.applyCommand(encodeNamedRows(row.BatchHeader{}, 4*segment.Day, "t0"))
-		f.applyCommand(encodeNamedRows(row.BatchHeader{}, 20*segment.Day, "t0"))
-		f.applyCommand(EncodeRetention(10*segment.Day, math.MinInt64))
-		selectors := []string{`{turbine="t0"}`, `{turbine=~"t.*"}`}
-		f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: selectors[:1]}))
-		f.applyCommand(f.examineKeptSeries())
-		command := encodeNamedRows(row.BatchHeader{}, 5*segment.Day, "t0")
-		_, rows, err := row.ParseBatch(command)
-		requireNoError(t, err)
-		if expired := f.FindExpiredRows(rows, math.MinInt64); len(expired) != 1 {
-			t.Fatalf("expired rows = %v, expected [0]", expired)
-		}
-		f.deleteSeries(t, selectors[0], times)
-		if times != row.AllTime { // The series remains, so only another examination lowers its floor.
-			f.applyCommand(EncodeKeep(keep.Declaration{Version: 2, Selectors: selectors}))
-			f.applyCommand(f.examineKeptSeries())
-		}
-		if expired := f.FindExpiredRows(rows, math.MinInt64); len(expired) != 0 {
-			t.Fatalf("after the deletion of %v, expired rows = %v, expected none", times, expired)
-		}
-		requireUnstoredRows := func(expected ...int) {
-			t.Helper()
-			for range 2 {
-				if actual, err := f.FindUnstoredRows(t.Context(), rows); err != nil || !slices.Equal(actual, expected) {
-					t.Errorf("after the deletion of %v, unstored rows = %v with error %v, expected %v", times, actual, err, expected)
-				}
-				f.compactFiles()
-			}
-		}
-		requireUnstoredRows(0)
-		f.applyCommand(command)
-		f.deleteSeries(t, selectors[0], times)
-		requireUnstoredRows()
-	}
-}
-
-// The retry of a forgotten batch looks like an import of history, which a selector admits after a deletion.
-func TestLaterSelectorDoesNotRestoreExpiredBatchIDs(t *testing.T) {
+// A selector can make the time of a deleted batch writable again, so only the rollups floor ends its record.
+func TestBatchIDLastsUntilTheRollupsFloor(t *testing.T) {
 	for _, hasEarlierSelector := range []bool{false, true} {
 		f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
 		if hasEarlierSelector {
@@ -186,14 +120,25 @@ func TestLaterSelectorDoesNotRestoreExpiredBatchIDs(t *testing.T) {
 
 		_, rows, err := row.ParseBatch(encodeNamedRows(header, 5*segment.Day, "t0"))
 		requireNoError(t, err)
-		if expired := f.FindExpiredRows(rows, math.MinInt64); len(expired) > 0 {
+		if expired := f.FindExpiredRows(rows); len(expired) > 0 {
 			t.Fatalf("the deleted rows %v are expired, expected none", expired)
 		}
-		state, _, err := f.Batches().FindOnDisk(header.Key)
-		requireNoError(t, err)
-		if isKnown := state != dedup.Absent; isKnown != hasEarlierSelector {
-			t.Fatalf("the batch ID is known: %v, expected %v", isKnown, hasEarlierSelector)
+		requireState := func(expected dedup.State) {
+			t.Helper()
+			if actual, _, err := f.Batches().FindOnDisk(header.Key); err != nil || actual != expected {
+				t.Fatalf("the state of the batch ID is %d with error %v, expected %d", actual, err, expected)
+			}
 		}
+		requireState(dedup.Applied)
+		f.applyCommand(EncodeRetention(30*segment.Day, math.MinInt64))
+		f.applyCommand(EncodeKeep(keep.Declaration{Version: 3}))
+		f.deleteSeries(t, `{turbine="t0"}`, row.AllTime)
+		f.compactFiles()
+		requireState(dedup.Applied)
+		// The segment has no reading left whose expiry would cause a rewrite.
+		f.applyCommand(EncodeRetention(30*segment.Day, 10*segment.Day))
+		f.compactFiles()
+		requireState(dedup.Absent)
 	}
 }
 

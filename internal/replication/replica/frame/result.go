@@ -2,7 +2,9 @@ package frame
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
@@ -38,6 +40,9 @@ const (
 	Described
 	// Forbidden answers a batch that its Proposal.Scope does not permit.
 	Forbidden
+	// ExpiredWithFingerprints lets the sender of a batch with an ID omit the rows with a record. It needs topology.Format7.
+	// Its Detail is that of EncodeExpiry. The writer gets Expired.
+	ExpiredWithFingerprints
 )
 
 // swapWireValue converts in both directions. Committed is zero on the wire, but the zero Outcome must promise nothing.
@@ -87,8 +92,24 @@ func DecodeOrdinals(detail []byte) (ordinals []int) {
 	return ordinals
 }
 
+// EncodeExpiry returns the Detail that lists expired rows by their ascending ordinals, and by their fingerprints in that order.
+func EncodeExpiry(ordinals []int, fingerprints row.Fingerprints) []byte {
+	return append(wire.AppendBytes(nil, fingerprints), EncodeOrdinals(ordinals)...)
+}
+
+// DecodeExpiry reverses EncodeExpiry. It returns nothing if detail is malformed, and retains nothing of it.
+func DecodeExpiry(detail []byte) (ordinals []int, fingerprints row.Fingerprints) {
+	decoder := wire.NewDecoder(detail)
+	fingerprints = slices.Clone(decoder.Bytes())
+	if ordinals = DecodeOrdinals(detail[len(detail)-decoder.Len():]); len(ordinals) != fingerprints.Len() {
+		return nil, nil
+	}
+	return ordinals, fingerprints
+}
+
 // Repetition describes the attempt that has committed before a command with omissions.
 type Repetition struct {
+	// ReadingsFloor is the timestamp below which the attempt may have refused a row as expired without a record.
 	ReadingsFloor int64
 	// RecordedOmissions holds the ascending ordinals of the command's omissions that the attempt had too.
 	RecordedOmissions []int

@@ -22,6 +22,8 @@ const (
 	overloadTicks = 10
 )
 
+const expiryReason = "the retention floor has passed some readings"
+
 // proposal tracks one Part. Each attempt names one leader term, and only that term
 // can append it; a resend first searches the log. So a part applies at most once.
 type proposal struct {
@@ -212,7 +214,10 @@ func (r *Router) handleRefusal(p *proposal, result *frame.Result) {
 		r.refuse(p, frame.SeriesLimit, "the series limit is reached")
 	case frame.Expired:
 		part.RefusedRows = frame.DecodeOrdinals(result.Detail)
-		r.refuse(p, frame.Expired, "the retention floor has passed some readings")
+		r.refuse(p, frame.Expired, expiryReason)
+	case frame.ExpiredWithFingerprints:
+		part.RefusedRows, part.ExpiredFingerprints = frame.DecodeExpiry(result.Detail)
+		r.refuse(p, frame.Expired, expiryReason)
 	case frame.Omitted:
 		part.RefusedRows = frame.DecodeOrdinals(result.Detail)
 		r.refuse(p, frame.Omitted, "an earlier attempt was stored without some rows")

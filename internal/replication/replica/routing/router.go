@@ -33,13 +33,15 @@ type Part struct {
 	Epoch uint32
 	// RefusedRows lists the rows that caused the outcome SeriesLimit, Expired or Omitted.
 	RefusedRows []int
+	// ExpiredFingerprints is parallel to RefusedRows if the leader has answered frame.ExpiredWithFingerprints, and otherwise nil.
+	ExpiredFingerprints row.Fingerprints
 	// Repetition is nil unless the leader has answered frame.Repeated.
 	Repetition *frame.Repetition
 }
 
 // HasStoredOmission reports whether an earlier attempt has stored the row, of timestamp, whose omission in Command has ordinal.
 func (p *Part) HasStoredOmission(ordinal int, timestamp int64) bool {
-	if p.Repetition == nil || timestamp < p.Repetition.ReadingsFloor { // An expired row is left out without a record.
+	if p.Repetition == nil || timestamp < p.Repetition.ReadingsFloor {
 		return false
 	}
 	_, isRecorded := slices.BinarySearch(p.Repetition.RecordedOmissions, ordinal)

@@ -5,8 +5,7 @@
 // A batch with an ID has a row.BatchKey: a hash of the ID, a hash of the ID and the content, and its greatest timestamp.
 //
 //  1. A key that was applied is found as Applied or Partial by every replica that has reached its log entry, until the
-//     readings floor passes its timestamp. Rows below that floor are refused, so a later retry writes nothing.
-//     While any series is kept, the rollups floor takes its place.
+//     rollups floor passes its timestamp. No row below that floor is ever writable again, so a later retry writes nothing.
 //  2. The rows that a Partial batch has omitted are recorded with it, for as long, so that a retry gets the same answer.
 //  3. The reuse of an ID with other content is found as Conflict for at least 10 minutes, unless the node's table
 //     is full. Afterward it is a new batch.

@@ -21,6 +21,9 @@ const partialFingerprint = 0
 // completeFingerprint derives the record of row.BatchHeader.HasCompleteOmissions.
 const completeFingerprint = 2
 
+// expiryFingerprint derives the record of row.BatchHeader.ListsExpiredRows.
+const expiryFingerprint = 3
+
 func deriveOmissionKey(key row.BatchKey, fingerprint uint64) row.BatchKey {
 	var encoded [8]byte
 	binary.LittleEndian.PutUint64(encoded[:], fingerprint)
@@ -84,8 +87,29 @@ func (x *Index) IsCanceled(key row.BatchKey) (isCanceled bool, err error) {
 
 // HasCompleteOmissions reports whether the applied batch with key has the record of completeFingerprint. It may read segments.
 func (x *Index) HasCompleteOmissions(key row.BatchKey) (isComplete bool, err error) {
-	err = x.visitRecordsNear(deriveOmissionKey(key, completeFingerprint), func(segment.Batch) { isComplete = true })
-	return isComplete, err
+	return x.hasRecord(deriveOmissionKey(key, completeFingerprint))
+}
+
+// ListsExpiredRows reports whether the applied batch with key has the record of expiryFingerprint. It may read segments.
+func (x *Index) ListsExpiredRows(key row.BatchKey) (isListed bool, err error) {
+	return x.hasRecord(deriveOmissionKey(key, expiryFingerprint))
+}
+
+func (x *Index) hasRecord(key row.BatchKey) (isFound bool, err error) {
+	err = x.visitRecordsNear(key, func(segment.Batch) { isFound = true })
+	return isFound, err
+}
+
+// FingerprintRows returns the fingerprints of the rows with the ascending ordinals. The rows have passed Store.CheckIDs with names.
+func FingerprintRows(rows []byte, ordinals []int, names *catalog.Catalog) (fingerprints row.Fingerprints) {
+	for ordinal := 0; len(ordinals) > 0; ordinal++ {
+		var encoded row.Row
+		if encoded, rows = row.NextRow(rows); ordinal == ordinals[0] {
+			fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, findSourceKey(encoded, names), names))
+			ordinals = ordinals[1:]
+		}
+	}
+	return fingerprints
 }
 
 func findSourceKey(encoded row.Row, names *catalog.Catalog) []byte {

@@ -38,10 +38,13 @@ type RecentTable struct {
 }
 
 type recentBatch struct {
-	content uint32 // The low bits, which suffice to notice reuse.
+	content uint32 // The low bits, which suffice to notice reuse, or noContent.
 	// ordinal is the order of the ID in its generation, from 1, or 0 if an earlier generation has it too.
 	ordinal uint32
 }
+
+// noContent marks an ID that only shared keys have had. It conflicts with nothing.
+const noContent = 0
 
 // computeSequence orders the first appearances of IDs on this node. It is too small for an ID with the ordinal 0,
 // which only weakens a proof.
@@ -125,6 +128,18 @@ func (r *RecentTable) add(id, content uint64) Span {
 	return Span{firstGeneration: r.generation, lastSequence: computeSequence(r.generation, batch.ordinal)}
 }
 
+// addShared is add for a shared key, whose ID belongs to another scope, and so stays free for other content.
+func (r *RecentTable) addShared(id uint64) Span {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	batch, found := r.current[id]
+	if !found {
+		r.expire()
+		batch = r.insert(id, noContent)
+	}
+	return Span{firstGeneration: r.generation, lastSequence: computeSequence(r.generation, batch.ordinal)}
+}
+
 func (r *RecentTable) insert(id, content uint64) recentBatch {
 	batch, found := r.current[id]
 	if _, isOld := r.previous[id]; !found && !isOld {
@@ -182,8 +197,12 @@ func (r *RecentTable) find(key row.BatchKey) recentLookup {
 	if !found {
 		return recentLookup{generation: r.generation, sequence: ^uint64(0)}
 	}
+	content := batch.content
+	if content == noContent {
+		content = r.previous[key.ID].content
+	}
 	return recentLookup{
-		generation: r.generation, sequence: computeSequence(generation, batch.ordinal), conflict: batch.content != uint32(key.Content),
+		generation: r.generation, sequence: computeSequence(generation, batch.ordinal), conflict: content != noContent && content != uint32(key.Content),
 	}
 }
 

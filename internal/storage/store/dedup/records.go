@@ -21,13 +21,27 @@ type Records struct {
 // NewRecords returns an empty set.
 func NewRecords() Records { return Records{maxTimestamp: math.MinInt64, span: EmptySpan} }
 
-// Add records an applied batch here and in the node's table, with the fingerprints of its omitted rows. If recordsCompleteness
-// is set, Index.HasCompleteOmissions reports the batch. It returns the number of records that it has added.
-func (r *Records) Add(recent *RecentTable, key row.BatchKey, omitted row.Fingerprints, recordsCompleteness bool) (recordCount int) {
+// Answer is what the records of a batch tell its retries.
+type Answer struct {
+	Omitted row.Fingerprints
+	// IsComplete and ListsExpiredRows each add a record, for Index.HasCompleteOmissions and Index.ListsExpiredRows.
+	IsComplete, ListsExpiredRows bool
+}
+
+// Add records an applied batch here and in the node's table. sharedKey is that of row.ParseSharedKey.
+// It returns the number of records that it has added.
+func (r *Records) Add(recent *RecentTable, key, sharedKey row.BatchKey, answer Answer) (recordCount int) {
+	previousCount := len(r.records)
 	r.span = r.span.Join(recent.add(key.ID, key.Content))
 	r.records = append(r.records, segment.NewBatch(key))
 	r.maxTimestamp = max(r.maxTimestamp, key.MaxTimestamp)
-	return 1 + r.addOmissions(key, omitted, recordsCompleteness)
+	r.addAnswer(key, answer)
+	if sharedKey != key {
+		r.span = r.span.Join(recent.addShared(sharedKey.ID))
+		r.addWithoutID(sharedKey)
+		r.addAnswer(sharedKey, answer)
+	}
+	return len(r.records) - previousCount
 }
 
 // Span returns the span of the records, which the segment that holds them inherits.
@@ -56,26 +70,28 @@ func (r *Records) contains(key row.BatchKey, recent recentLookup) bool {
 	return found
 }
 
-// addOmissions adds the further records of a batch with omitted rows, and returns their number.
-func (r *Records) addOmissions(key row.BatchKey, fingerprints row.Fingerprints, recordsCompleteness bool) (recordCount int) {
-	addRecord := func(fingerprint uint64) {
-		record := segment.NewBatch(deriveOmissionKey(key, fingerprint))
-		// With the ID, a start would load the record as a use of that ID with other content.
-		record.ID = 0
-		record.HasID = false
-		r.records = append(r.records, record)
-		recordCount++
+// addAnswer adds the further records of the batch with key.
+func (r *Records) addAnswer(key row.BatchKey, answer Answer) {
+	if answer.IsComplete {
+		r.addWithoutID(deriveOmissionKey(key, completeFingerprint))
 	}
-	if recordsCompleteness {
-		addRecord(completeFingerprint)
+	if answer.ListsExpiredRows {
+		r.addWithoutID(deriveOmissionKey(key, expiryFingerprint))
 	}
-	if fingerprints.Len() > 0 {
-		addRecord(partialFingerprint)
+	if answer.Omitted.Len() > 0 {
+		r.addWithoutID(deriveOmissionKey(key, partialFingerprint))
 	}
-	for index := range fingerprints.Len() {
-		addRecord(fingerprints.At(index))
+	for index := range answer.Omitted.Len() {
+		r.addWithoutID(deriveOmissionKey(key, answer.Omitted.At(index)))
 	}
-	return recordCount
+}
+
+// addWithoutID adds a record that causes no Conflict. With the ID, a start would load it as a use of that ID with other content.
+func (r *Records) addWithoutID(key row.BatchKey) {
+	record := segment.NewBatch(key)
+	record.ID = 0
+	record.HasID = false
+	r.records = append(r.records, record)
 }
 
 // findState returns Applied or Partial for a key that the set contains.

@@ -149,28 +149,6 @@ func (r *Rules) ListLateSeries() (late series.Set) {
 	return late
 }
 
-// FindIndex returns the first log index at which a declared selector of a series was added, or the greatest possible one.
-func (r *Rules) FindIndex(subject Series) topology.LogIndex {
-	first := topology.LogIndex(math.MaxUint64)
-	for index := 0; r != nil && index < len(r.rules); index++ {
-		if current := &r.rules[index]; current.end == isDeclared && current.matcher.ContainsSeries(subject.SourceKey, subject.FieldName) {
-			first = min(first, current.index)
-		}
-	}
-	return first
-}
-
-// FindStartAt returns the least timestamp from which the declared selectors that precede logIndex keep a series, or math.MaxInt64.
-func (r *Rules) FindStartAt(logIndex topology.LogIndex, subject Series) int64 {
-	first := int64(math.MaxInt64)
-	for index := 0; r != nil && index < len(r.rules); index++ {
-		if current := &r.rules[index]; current.end == isDeclared && current.index < logIndex && current.matcher.ContainsSeries(subject.SourceKey, subject.FieldName) {
-			first = min(first, current.findStart(subject.ID))
-		}
-	}
-	return first
-}
-
 // AppendStoredTimes adds the times between the floors at which segments retain a series' readings to the empty dst.
 // Its rollup files may be outdated there. The times below FindFloor are those of removed selectors, and are read as rollups only.
 func (r *Rules) AppendStoredTimes(dst segment.TimeSet, floors segment.Floors, subject Series) segment.TimeSet {

@@ -164,8 +164,8 @@ func (t *Table) PrefetchSlots(rows []byte) {
 }
 
 // AddBatch records an applied batch that has an ID; see dedup.Records.Add.
-func (t *Table) AddBatch(recent *dedup.RecentTable, key row.BatchKey, omitted row.Fingerprints, recordsCompleteness bool) {
-	t.SizeBytes += batchOverheadBytes * int64(t.Batches.Add(recent, key, omitted, recordsCompleteness))
+func (t *Table) AddBatch(recent *dedup.RecentTable, key, sharedKey row.BatchKey, answer dedup.Answer) {
+	t.SizeBytes += batchOverheadBytes * int64(t.Batches.Add(recent, key, sharedKey, answer))
 }
 
 // ChargeCommand accounts for a command that adds no rows, and of which the store retains retainedBytes.

@@ -21,14 +21,6 @@ func (j *job) findSourceFloor(source row.SourceID) int64 {
 	return j.floors.Readings
 }
 
-// findBatchFloor returns the timestamp below which no retry can write. A record does not say which series its batch had.
-func (j *job) findBatchFloor() int64 {
-	if j.keep.HasSelectors() {
-		return j.floors.Rollups
-	}
-	return j.floors.Readings
-}
-
 // removeExpiredRows removes a column's readings below the readings floor, except those of a kept series.
 func (s *segmentStream) removeExpiredRows(block *segment.Block, columnIndex int) {
 	j, column := s.job, &block.Columns[columnIndex]

@@ -229,6 +229,10 @@ func needsCleanup(current *manifest.Version, stored *manifest.Segment, floors se
 }
 
 func hasExpiredData(current *manifest.Version, stored *manifest.Segment, floors segment.Floors, minQuantiles int) bool {
+	// Batch records outlast the readings, so they can be all that a segment has left.
+	if count := len(stored.BatchTimes); stored.ReadingCount == 0 && count > 0 && stored.BatchTimes[count-1].Max < floors.Rollups {
+		return true
+	}
 	if current.Keep != "" {
 		return hasExpiredBesideKept(stored, floors, minQuantiles)
 	}

@@ -228,7 +228,8 @@ func (j *job) write(ctx context.Context, file vfs.File, header segment.Header, t
 	if err := j.writeSources(ctx, workspace, streams); err != nil {
 		return segment.Result{}, err // The workspace is in an intermediate state, and is not reused.
 	}
-	if err := dedup.Merge(writer, batchInputs, j.findBatchFloor()); err != nil {
+	// A later selector of kept series can make any time above the rollups floor writable again.
+	if err := dedup.Merge(writer, batchInputs, j.floors.Rollups); err != nil {
 		return segment.Result{}, err
 	}
 	workspace.decoder.ReleaseObjects()

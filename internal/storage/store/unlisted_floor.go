@@ -1,0 +1,50 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+)
+
+// Before topology.Format7, a batch was stored without a record of the rows that were refused as expired. Those rows precede the
+// readings floor that the shard had at its first retention command of that format, the unlisted floor. Two markers with
+// consecutive source IDs hold it: unlistedFloorKey followed by the floor, and then unlistedFloorKey alone, by which both are found.
+const unlistedFloorKey = "\x80\x00f"
+
+// fixUnlistedFloor makes floor the unlisted floor, unless that is fixed already.
+func (s *Store) fixUnlistedFloor(floor int64) {
+	if !s.HasFixedUnlistedFloor() {
+		s.defineMarker(binary.LittleEndian.AppendUint64([]byte(unlistedFloorKey), uint64(floor)))
+		s.defineMarker([]byte(unlistedFloorKey))
+	}
+}
+
+// HasFixedUnlistedFloor reports whether every batch from now on must list its expired rows.
+func (s *Store) HasFixedUnlistedFloor() bool {
+	_, isFixed := s.Catalog().LookupSource([]byte(unlistedFloorKey))
+	return isFixed
+}
+
+// UnlistedFloor returns the timestamp below which an applied batch may lack a row without listing it among its omissions,
+// unless dedup.Index.ListsExpiredRows reports that batch.
+func (s *Store) UnlistedFloor() int64 { return s.findUnlistedFloor(s.ReadingsFloor()) }
+
+func (s *Store) findUnlistedFloor(readingsFloor int64) int64 {
+	names := s.Catalog()
+	source, isFixed := names.LookupSource([]byte(unlistedFloorKey))
+	if !isFixed {
+		return readingsFloor
+	}
+	return int64(binary.LittleEndian.Uint64(names.SourceKey(source - 1)[len(unlistedFloorKey):]))
+}
+
+// FindRowsBelow returns the ordinals of the well-formed rows that precede floor.
+func FindRowsBelow(rows []byte, floor int64) (ordinals []int) {
+	for ordinal := 0; len(rows) > 0; ordinal++ {
+		var encoded row.Row
+		if encoded, rows = row.NextRow(rows); encoded.Timestamp() < floor {
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	return ordinals
+}

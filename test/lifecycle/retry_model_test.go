@@ -1,0 +1,256 @@
+package lifecycle_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	goclient "github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+const (
+	modelTurbineCount = 6
+	modelDayCount     = 40
+)
+
+// modelRow identifies one reading. Its timestamp is unique to its batch.
+type modelRow struct {
+	turbine, field string
+	timestamp      int64
+}
+
+func (r modelRow) formatLine(value int64) string {
+	return fmt.Sprintf("m,farm=f%[1]s,turbine=%[1]s %s=%di %d\n", r.turbine, r.field, value, r.timestamp)
+}
+
+type modelBatch struct {
+	id                     string
+	rows                   []modelRow
+	usesGoClient, isAtomic bool
+	// refusedIndexes are the rows that the first answer did not confirm.
+	refusedIndexes []int
+}
+
+// retryModel requires that every retry gets the first answer of its batch, and changes nothing.
+type retryModel struct {
+	t       *testing.T
+	cluster *harness.Cluster
+	random  *rand.Rand
+	// tokens has the admin's token, and two of different scopes. clients is parallel to it.
+	tokens  []string
+	clients []*apiclient.Client
+	batches []*modelBatch
+	// values has the readings that were confirmed and not deleted, expired ones too.
+	values       map[modelRow]int64
+	floorAgeDays int
+	// retryCounts counts the retried rows below the floor, by whether the first answer has refused them.
+	retryCounts map[bool]int
+}
+
+func (m *retryModel) startCluster(backup string) {
+	m.cluster = harness.Start(m.t, harness.Options{Nodes: 1, Shards: 3, Flags: []string{"--seal-size", "64KiB"}, Backup: backup})
+	node := m.cluster.Nodes[0]
+	createToken := func(arguments ...string) string {
+		return strings.TrimSpace(requireOutput(m.t, node, "", append([]string{"token", "create", "--role"}, arguments...)...))
+	}
+	if backup == "" {
+		m.tokens = []string{createToken("admin")}
+	} else {
+		content, err := os.ReadFile(filepath.Join(node.DataDirectory, "admin-token"))
+		m.requireNoError(err)
+		m.tokens = []string{strings.TrimSpace(string(content))}
+	}
+	for _, selector := range []string{`{farm=~"f.*"}`, `{_measurement="m"}`} {
+		m.tokens = append(m.tokens, createToken("write", "--match", selector, "--token", m.tokens[0]))
+	}
+	m.clients = nil
+	for _, token := range m.tokens {
+		m.clients = append(m.clients, apiclient.Credentials{Token: token}.NewClient(harness.Timeout))
+	}
+}
+
+// sendLines returns the indexes of the rows that the answer does not confirm.
+func (m *retryModel) sendLines(request apiclient.WriteRequest, rowCount int) (refusedIndexes []int) {
+	var result apiclient.WriteResult
+	m.cluster.WaitUntil("the write has a final result", func() error {
+		if result = m.clients[m.random.IntN(len(m.clients))].Write(m.cluster.Nodes[0].URL, request); result.Status == http.StatusServiceUnavailable {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+	if result.Status != http.StatusNoContent && len(result.InvalidLines) == 0 || request.RefusesPartialWrite && strings.Contains(result.Message, "partial write") {
+		m.t.Fatalf("batch %q got %+v, expected status 204 or invalid lines, and no partial write with accept_partial=false", request.BatchID, result)
+	}
+	for index := range rowCount {
+		if slices.Contains(result.InvalidLines, index+1) || strings.Contains(result.Message, "nothing was stored") {
+			refusedIndexes = append(refusedIndexes, index)
+		}
+	}
+	return refusedIndexes
+}
+
+func (m *retryModel) sendThroughClient(batch *modelBatch) (refusedIndexes []int) {
+	writer, err := goclient.New(goclient.Config{URLs: m.cluster.URLs(), Token: m.tokens[m.random.IntN(len(m.tokens))]})
+	m.requireNoError(err)
+	encoded := goclient.Batch{ID: batch.id}
+	for _, current := range batch.rows {
+		source, err := goclient.NewSource("", "m", map[string]string{"farm": "f" + current.turbine, "turbine": current.turbine})
+		m.requireNoError(err)
+		m.requireNoError(encoded.Add(source, time.Unix(0, current.timestamp), goclient.Int(current.field, 1)))
+	}
+	err = writer.Write(m.t.Context(), &encoded)
+	if refusal, isRefused := errors.AsType[*goclient.RefusedRowsError](err); isRefused {
+		for _, refused := range refusal.Rows {
+			refusedIndexes = append(refusedIndexes, refused.Index)
+		}
+		err = nil
+	}
+	m.requireNoError(errors.Join(err, writer.Close()))
+	return refusedIndexes
+}
+
+func (m *retryModel) requireNoError(err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *retryModel) sendBatch(batch *modelBatch) (refusedIndexes []int) {
+	if batch.usesGoClient {
+		return m.sendThroughClient(batch)
+	}
+	request := apiclient.WriteRequest{BatchID: batch.id, RefusesPartialWrite: batch.isAtomic}
+	for _, current := range batch.rows {
+		request.Body = append(request.Body, current.formatLine(1)...)
+	}
+	return m.sendLines(request, len(batch.rows))
+}
+
+// writeBatch sends a new batch, and returns the rows that the answer confirms.
+func (m *retryModel) writeBatch() (confirmed []modelRow) {
+	kind := m.random.IntN(4)
+	batch := &modelBatch{id: fmt.Sprint("batch", len(m.batches)), usesGoClient: kind == 0, isAtomic: kind == 1}
+	for _, turbine := range m.random.Perm(modelTurbineCount)[:1+m.random.IntN(4)] {
+		timestamp := computeMidnight(1 + m.random.IntN(modelDayCount)).Add(time.Duration(len(m.batches)) * time.Second).UnixNano()
+		batch.rows = append(batch.rows, modelRow{fmt.Sprint("t", turbine), fmt.Sprint("x", m.random.IntN(2)), timestamp})
+	}
+	m.batches = append(m.batches, batch)
+	batch.refusedIndexes = m.sendBatch(batch)
+	for index, current := range batch.rows {
+		if !slices.Contains(batch.refusedIndexes, index) {
+			m.values[current], confirmed = 1, append(confirmed, current)
+		} else if !batch.isAtomic && !m.isBelowFloor(current) {
+			m.t.Fatalf("%+v was refused, expected only rows below the floor", current)
+		}
+	}
+	return confirmed
+}
+
+func (m *retryModel) isBelowFloor(subject modelRow) bool {
+	return subject.timestamp < computeMidnight(m.floorAgeDays).UnixNano()
+}
+
+func (m *retryModel) retryBatch(batch *modelBatch) {
+	if actual := m.sendBatch(batch); !slices.Equal(actual, batch.refusedIndexes) {
+		m.t.Fatalf("the retry of %+v refused the rows %v, expected those of the first answer", batch, actual)
+	}
+	for index, current := range batch.rows {
+		if m.isBelowFloor(current) {
+			m.retryCounts[slices.Contains(batch.refusedIndexes, index)]++
+		}
+	}
+}
+
+// correctRow writes another value without a batch ID, and returns the row if the answer confirms it.
+func (m *retryModel) correctRow(corrected modelRow) (confirmed []modelRow) {
+	value := m.values[corrected] + 2
+	if refusedIndexes := m.sendLines(apiclient.WriteRequest{Body: []byte(corrected.formatLine(value))}, 1); len(refusedIndexes) > 0 {
+		return nil
+	}
+	m.values[corrected] = value
+	return []modelRow{corrected}
+}
+
+func (m *retryModel) postForm(endpoint string, form url.Values) {
+	form.Set("confirm", "true")
+	if result := m.clients[0].PostForm(m.cluster.Nodes[0].URL+"/api/v1/"+endpoint, form); result.Status != http.StatusOK {
+		m.t.Fatalf("%s with %v got %+v, expected status 200", endpoint, form, result)
+	}
+}
+
+// runStep performs one random operation, and returns the rows that it has written.
+func (m *retryModel) runStep() (confirmed []modelRow) {
+	choice := m.random.IntN(40)
+	if choice < 10 || len(m.batches) == 0 {
+		return m.writeBatch()
+	}
+	batch := m.batches[m.random.IntN(len(m.batches))]
+	switch {
+	case choice < 28:
+		m.retryBatch(batch)
+	case choice < 34:
+		return m.correctRow(batch.rows[0])
+	case choice < 38:
+		deleted := batch.rows[0].turbine
+		m.postForm("delete", url.Values{"match[]": {fmt.Sprintf("{turbine=%q}", deleted)}})
+		maps.DeleteFunc(m.values, func(stored modelRow, _ int64) bool { return stored.turbine == deleted })
+	default:
+		m.floorAgeDays = max(1, m.floorAgeDays-m.random.IntN(4))
+		selectors := []string{"none", "x0", `{turbine=~"t[0-2]"}`, `{_measurement="m"}`}
+		m.postForm("retention", url.Values{"readings": {formatPeriod(m.floorAgeDays)}, "keep": {selectors[m.random.IntN(len(selectors))]}})
+	}
+	return nil
+}
+
+// requireValues requires that every reading has the model's value. Below the floor, only the confirmed rows must still be readable.
+func (m *retryModel) requireValues(step int, confirmed []modelRow) {
+	readings, err := m.clients[0].ReadReadings(m.cluster.Nodes[0].URL, apiclient.Query{Selector: `{_measurement="m"}`})
+	m.requireNoError(err)
+	missing := maps.Clone(m.values)
+	for _, reading := range readings {
+		stored := modelRow{reading.Tags["turbine"], reading.Field, reading.Timestamp}
+		if reading.Value != missing[stored] {
+			m.t.Fatalf("after step %d, %+v is %v, expected %d (0 is absent)", step, stored, reading.Value, missing[stored])
+		}
+		delete(missing, stored)
+	}
+	for absent := range missing {
+		if !m.isBelowFloor(absent) || slices.Contains(confirmed, absent) {
+			m.t.Fatalf("after step %d, %+v is absent, expected %d", step, absent, missing[absent])
+		}
+	}
+}
+
+func TestRetriesGetTheirFirstAnswerAcrossRetentionScopesAndARestore(t *testing.T) {
+	const seed, stepCount = 0, 200
+	m := &retryModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), values: map[modelRow]int64{}, floorAgeDays: modelDayCount - 10, retryCounts: map[bool]int{}}
+	m.startCluster("")
+	m.postForm("retention", url.Values{"readings": {formatPeriod(m.floorAgeDays)}})
+	for step := range 2 * stepCount {
+		if step == stepCount {
+			backup := t.TempDir()
+			requireOutput(t, m.cluster.Nodes[0], "000001-", "backup", backup, "--token", m.tokens[0])
+			m.startCluster(backup)
+		}
+		m.requireValues(step, m.runStep())
+	}
+	for _, batch := range m.batches {
+		m.retryBatch(batch)
+	}
+	m.requireValues(2*stepCount, nil)
+	if m.retryCounts[false] == 0 || m.retryCounts[true] == 0 {
+		t.Errorf("%d stored and %d refused rows below the floor were retried, expected some of both", m.retryCounts[false], m.retryCounts[true])
+	}
+}
