@@ -12,7 +12,7 @@ import (
 )
 
 func encodeDayRow(day int64) row.Row {
-	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
+	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "kept"}})
 	return row.AppendNamedRow(nil, key, day*segment.Day, row.NamedField{Name: "code", Value: row.IntValue(1)})
 }
 
@@ -47,10 +47,14 @@ func (m *hostMesh) requireRefusedRows(command []byte, expected Outcome, expected
 func TestRetryClaimsOnlyWhatTheRecordsOfItsBatchShow(t *testing.T) {
 	m := newHostMesh(t)
 	m.requireRefusedRows(store.EncodeRetention(10*segment.Day, math.MinInt64), Committed)
-	m.requireRefusedRows(store.EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{"code"}}), Committed)
+	m.requireRefusedRows(store.EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{`{turbine="kept"}`}}), Committed)
 	m.requireRefusedRows(encodeDayBatch(1, false, []int64{15, 30}), Committed)
 	m.requireRefusedRows(encodeDayBatch(2, true, []int64{5, 15, 30}), Committed)
 	m.requireRefusedRows(encodeDayBatch(3, true, []int64{15, 30}, 5), Committed)
+	// The record of a batch proves that a row was stored, and these rows have the same floor.
+	m.requireRefusedRows(encodeDayBatch(4, false, []int64{5, 5}), Committed)
+	m.requireRefusedRows(encodeDayBatch(4, true, []int64{5, 5}), Committed)
+	m.requireRefusedRows(encodeDayBatch(4, true, []int64{4, 5}), Expired, 0, 1)
 	days := []int64{5, 15, 30}
 	for _, command := range [][]byte{store.EncodeListingRetention(10*segment.Day, math.MinInt64), store.EncodeListingRetention(20*segment.Day, math.MinInt64)} {
 		m.requireRefusedRows(command, Committed)

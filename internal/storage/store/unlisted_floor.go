@@ -3,7 +3,9 @@ package store
 import (
 	"encoding/binary"
 
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
 // Before topology.Format7, a batch was stored without a record of the rows that were refused as expired. Those rows precede the
@@ -36,6 +38,22 @@ func (s *Store) findUnlistedFloor(readingsFloor int64) int64 {
 		return readingsFloor
 	}
 	return int64(binary.LittleEndian.Uint64(names.SourceKey(source - 1)[len(unlistedFloorKey):]))
+}
+
+// ExpireTogether reports whether no floor can ever have refused some of rows, but not all. They have passed CheckIDs with names.
+func (s *Store) ExpireTogether(rows []byte, names *catalog.Catalog) bool {
+	s.mutex.Lock()
+	rules := s.keep
+	s.mutex.Unlock()
+	first, _ := row.NextRow(rows)
+	firstKey, day := names.FindSourceKey(first), segment.LocateBucket(first.Timestamp(), segment.Day)
+	for len(rows) > 0 {
+		var encoded row.Row
+		if encoded, rows = row.NextRow(rows); !day.Contains(encoded.Timestamp()) || !rules.HaveEqualFloors(firstKey, names.FindSourceKey(encoded)) {
+			return false
+		}
+	}
+	return true
 }
 
 // FindRowsBelow returns the ordinals of the well-formed rows that precede floor.

@@ -39,7 +39,7 @@ func (x *Index) FindOmittedRows(key row.BatchKey, rows []byte, names *catalog.Ca
 	for len(rows) > 0 {
 		var encoded row.Row
 		encoded, rows = row.NextRow(rows)
-		sourceKey := findSourceKey(encoded, names)
+		sourceKey := names.FindSourceKey(encoded)
 		fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, sourceKey, names))
 		for _, suffix := range row.BucketAliasSuffixes { // Release 0.5.0 recorded an omission under the bucket name as sent.
 			alias := cmp.Or(string(row.FindLabel(sourceKey, row.BucketLabel)), row.DefaultBucket) + suffix
@@ -105,19 +105,11 @@ func FingerprintRows(rows []byte, ordinals []int, names *catalog.Catalog) (finge
 	for ordinal := 0; len(ordinals) > 0; ordinal++ {
 		var encoded row.Row
 		if encoded, rows = row.NextRow(rows); ordinal == ordinals[0] {
-			fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, findSourceKey(encoded, names), names))
+			fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, names.FindSourceKey(encoded), names))
 			ordinals = ordinals[1:]
 		}
 	}
 	return fingerprints
-}
-
-func findSourceKey(encoded row.Row, names *catalog.Catalog) []byte {
-	if !encoded.Named() {
-		return names.SourceKey(encoded.Source())
-	}
-	sourceKey, _ := encoded.Names()
-	return sourceKey
 }
 
 // fingerprintRow returns the fingerprint that encoded would have with sourceKey.

@@ -126,6 +126,14 @@ func (r *Rules) MayMatchSource(sourceKey []byte) bool {
 	return r != nil && slices.ContainsFunc(r.rules, func(current rule) bool { return current.matcher.OverlapsSource(sourceKey) })
 }
 
+// HaveEqualFloors reports whether all series of the sources with the given keys have always had one floor, as far as it matters above the rollups floor.
+func (r *Rules) HaveEqualFloors(firstKey, secondKey []byte) bool {
+	return r == nil || !slices.ContainsFunc(r.rules, func(current rule) bool {
+		isMatched := current.matcher.OverlapsSource(firstKey)
+		return isMatched != current.matcher.OverlapsSource(secondKey) || isMatched && (current.matcher.HasFieldMatchers() || len(current.starts) > 0)
+	})
+}
+
 // FindFloor returns the least timestamp at which a series is readable and writable.
 func (r *Rules) FindFloor(floors segment.Floors, subject Series) int64 {
 	floor := floors.Readings
