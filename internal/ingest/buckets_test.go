@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
@@ -142,4 +144,36 @@ func TestRetryKeepsTheBucketOfTheFirstAttempt(t *testing.T) {
 			t.Errorf("readings = %v, expected 21 in the bucket %s", stored, expectedBucket)
 		}
 	}
+}
+
+// formatMastLines returns lines without a turbine, whose shards depend on the bucket's name.
+func formatMastLines(timestamp int) (lines string) {
+	for index := range 20 {
+		lines += fmt.Sprintf("met,mast=m%d wind_speed=1 %d\n", index, timestamp)
+	}
+	return lines
+}
+
+func TestBucketAliasIsCheckedUnderItsNormalizedName(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	request := newRequestWithID("id", formatMastLines(5))
+	request.Bucket = "wind/autogen"
+	request.Scope = scope.New([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, row.BucketLabel, "wind")}})
+	requireWritten(t, newTestWriter(engine), request)
+	if actual := engine.Readings(); len(actual) != 20 || actual[ingesttest.Reading{Series: "wind_speed{_bucket=wind,_measurement=met,mast=m0}", Timestamp: 5}] != "1" {
+		t.Fatalf("readings = %v, expected 20 in the bucket wind", actual)
+	}
+}
+
+func TestIdentityOfABatchWithABucketAliasIgnoresTheFloor(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := newTestWriter(engine)
+	for _, floor := range []int64{0, 10} {
+		engine.Floor, writer.config.RetentionFloor = floor, func() int64 { return floor }
+		engine.ClearReadings()
+		request := newRequestWithID("id", "m,turbine=t1 power=1 20\n"+formatMastLines(5))
+		request.Bucket = "wind/autogen"
+		requireWritten(t, writer, request)
+	}
+	requireReadings(t, engine, readings{})
 }

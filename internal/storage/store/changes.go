@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
@@ -39,6 +40,15 @@ type DeletionVisitor func(key []byte, name string, times row.TimeRange, isDroppe
 
 // VisitDeletions visits each series of each deletion whose log index is in (after, through], dropped series included.
 func (s *Snapshot) VisitDeletions(after, through topology.LogIndex, visit DeletionVisitor) error {
+	return s.visitDeletedSeries(after, through, func(_ topology.LogIndex, deleted keep.Series, times row.TimeRange, isDropped bool) error {
+		return visit(deleted.SourceKey, deleted.FieldName, times, isDropped)
+	})
+}
+
+// deletedSeriesVisitor is a DeletionVisitor that also receives the deletion's log index, and the ID that the series had then.
+type deletedSeriesVisitor func(logIndex topology.LogIndex, deleted keep.Series, times row.TimeRange, isDropped bool) error
+
+func (s *Snapshot) visitDeletedSeries(after, through topology.LogIndex, visit deletedSeriesVisitor) error {
 	tombstones, err := s.listTombstones(after)
 	var unnamed []*segment.Tombstone // Their series are those that the catalog has dropped.
 	for rank, tombstone := range tombstones {
@@ -49,7 +59,7 @@ func (s *Snapshot) VisitDeletions(after, through topology.LogIndex, visit Deleti
 		names.VisitSet(tombstone.Series, func(selection catalog.Selection) bool {
 			for index := 0; index < len(selection.Fields) && err == nil; index++ {
 				field := selection.Fields[index]
-				err = visit(names.SourceKey(selection.Source), names.FieldName(selection.Source, field), tombstone.Times, tombstone.Dropped.Contains(selection.Source, field))
+				err = visit(tombstone.Index, keep.NameSeries(names, selection.Source, field), tombstone.Times, tombstone.Dropped.Contains(selection.Source, field))
 			}
 			return err == nil
 		})
@@ -61,7 +71,7 @@ func (s *Snapshot) VisitDeletions(after, through topology.LogIndex, visit Deleti
 			laterDrops = laterDrops.Union(later.Dropped)
 		}
 		if dropped := tombstone.Series.Subtract(tombstone.Series.Subtract(laterDrops)); len(dropped) > 0 {
-			unnamed = append(unnamed, &segment.Tombstone{Series: dropped, Times: tombstone.Times})
+			unnamed = append(unnamed, &segment.Tombstone{Index: tombstone.Index, Series: dropped, Times: tombstone.Times})
 		}
 	}
 	if err != nil || len(unnamed) == 0 {
@@ -71,11 +81,11 @@ func (s *Snapshot) VisitDeletions(after, through topology.LogIndex, visit Deleti
 }
 
 // visitDroppedSeries names the series of tombstones from the definitions in the segments.
-func (s *Snapshot) visitDroppedSeries(tombstones []*segment.Tombstone, visit DeletionVisitor) error {
+func (s *Snapshot) visitDroppedSeries(tombstones []*segment.Tombstone, visit deletedSeriesVisitor) error {
 	finder := catalog.NameFinder{Visit: func(id series.ID, key, name []byte) error {
 		for _, tombstone := range tombstones {
 			if tombstone.HasSeries(id.Source(), id.Field()) {
-				if err := visit(key, string(name), tombstone.Times, true); err != nil {
+				if err := visit(tombstone.Index, keep.Series{ID: id, SourceKey: key, FieldName: string(name)}, tombstone.Times, true); err != nil {
 					return err
 				}
 			}
