@@ -51,7 +51,7 @@ func NewSourceOfSeries(series Labels) (Source, error) {
 
 func encodeSource(labels []row.Label) (Source, error) {
 	slices.SortFunc(labels, func(first, second row.Label) int { return cmp.Compare(first.Name, second.Name) })
-	key := row.AppendSourceKey(nil, labels)
+	key := row.AppendSourceKey([]byte{}, labels) // Only the zero Source has a nil key.
 	if err := row.ValidateSourceKey(key); err != nil {
 		return Source{}, err
 	}

@@ -212,8 +212,12 @@ func TestProxiesPassOnADisconnect(t *testing.T) {
 }
 
 func TestHAProxyCancelsAnAbandonedQuery(t *testing.T) {
-	if err := checkDisconnectReachesNode(t, "haproxy", "/api/v1/query", 30*time.Second); err != nil {
-		t.Error(err)
+	for name, path := range map[string]string{"PromQL": "/api/v1/query", "InfluxQL": "/query"} {
+		t.Run(name, func(t *testing.T) {
+			if err := checkDisconnectReachesNode(t, "haproxy", path, 30*time.Second); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
@@ -48,6 +49,9 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service, que
 		parameters := newReadParameters(request)
 		isConfirmed := parameters.parseConfirmation()
 		deletion, nonce := parameters.parseDeletion()
+		if parameters.err == nil && (strings.HasPrefix(parameters.get("start"), "now") || strings.HasPrefix(parameters.get("end"), "now")) {
+			parameters.err = service.ConfirmClock(request.Context(), parameters.now)
+		}
 		if parameters.err != nil {
 			writeQueryError(response, parameters.err)
 			return

@@ -333,3 +333,15 @@ func TestAlignedWindowsOutliveReadings(t *testing.T) {
 		}
 	}
 }
+
+// The engine ignores the offset of such a selector.
+func TestTimestampWithAtAndNegativeOffsetMatchesEngine(t *testing.T) {
+	f := newFixture(t, 2)
+	f.buildModel()
+	for range 40 {
+		request := f.drawRequest()
+		request.Expression = fmt.Sprintf("timestamp(%s offset %s)%s", pickItem(f.random, "power @ end()", "power @ start()"),
+			pickItem(f.random, "-20s", "-1m"), pickItem(f.random, "", " + 1"))
+		f.compareRequest(t, request)
+	}
+}

@@ -146,7 +146,8 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 				return
 			}
 		}
-		if node.Func.Name == "info" { // Its second argument is not evaluated as a selector.
+		// The second argument of info is not evaluated as a selector, and timestamp ignores an offset beside @, so it may need an earlier reading than the last.
+		if node.Func.Name == "info" || node.Func.Name == "timestamp" && hasAtAndNegativeOffset(node.Args[0]) {
 			r.hasUnknownCost = true
 			return
 		}
@@ -173,6 +174,14 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 	for child := range parser.ChildrenIter(expression) {
 		r.visitExpression(child, times)
 	}
+}
+
+func hasAtAndNegativeOffset(expression parser.Expr) bool {
+	if invariant, isInvariant := expression.(*parser.StepInvariantExpr); isInvariant {
+		expression = invariant.Expr
+	}
+	selector, isSelector := expression.(*parser.VectorSelector)
+	return isSelector && selector.Timestamp != nil && selector.OriginalOffset < 0
 }
 
 // matchLeaf recognizes a selector, or a window function of one.

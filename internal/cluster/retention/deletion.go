@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
@@ -19,6 +21,8 @@ const (
 	maxExampleCount = 10
 	// MaxNonceAttempts bounds the nonces that one deletion uses while leaders change.
 	MaxNonceAttempts = 3
+	// maxDeletionClockError is how far the clock that resolves a relative edge may be from that of the majority.
+	maxDeletionClockError = time.Minute
 )
 
 // Deletion names the readings within Range of the series that match any of the Prometheus selectors.
@@ -35,6 +39,19 @@ type Preview struct {
 	// NumericReadingCount includes the readings of which only rollups remain. It excludes strings.
 	NumericReadingCount uint64   `json:"numeric_reading_count"`
 	Examples            []string `json:"examples"`
+}
+
+// ConfirmClock fails unless a majority of the metadata group's clocks agrees with now, which has resolved a relative edge of a deletion.
+func (s *Service) ConfirmClock(ctx context.Context, now time.Time) error {
+	agreed, err := readAgreedTime(ctx, s.config.Cluster.Map().ShardNodes(topology.MetadataShard), s.config.ReadClock)
+	if err != nil {
+		return fmt.Errorf("a relative start or end needs the cluster's time, so give absolute ones: %w", err)
+	}
+	if now.Sub(agreed).Abs() > maxDeletionClockError {
+		return fmt.Errorf("%w: this node's clock shows %s, and the cluster's %s; correct it, or give an absolute start and end",
+			query.ErrInvalid, now.UTC().Format(time.RFC3339), agreed.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // prepareDeletion returns the query for the readings of deletion. nonce may be nil. Its errors wrap query.ErrInvalid.
