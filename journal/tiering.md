@@ -47,6 +47,7 @@ A second model tested the promises on real processes. Both losses below failed a
 
 Listing the replacement itself was rejected: after a merge it covers entries beyond the survivor's log, whose series IDs the survivor assigns anew. The stub has what is needed to cut it: each source's time range and fields.
 Within one epoch nothing is rebuilt, because a rollback and a copy look alike, and a copy's deletions and writes would silently enter the original.
+Lists have since gained what tells them apart, and what shows the differences: see [copies](bugs/copy-of-cluster-deletes-objects.md), [old disks](bugs/old-disks-and-replaced-objects.md) and [all removals](object-removals.md).
 
 With a grace period of 30 s, each run of `TestRandomFaults` with tiering deletes 18 to 31 objects. It deleted none before.
 

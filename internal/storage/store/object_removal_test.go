@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // The operator has copied or moved the objects, so the new location has files with the names of listed objects.
@@ -98,4 +99,16 @@ func TestRemovalOfAListOfOtherDisksReleasesItsObjects(t *testing.T) {
 	if r.hasObject(replaced) {
 		t.Errorf("the replaced object remains in %v", r.objects.Bucket.ListURLs())
 	}
+}
+
+// A clone of whole machines cannot be told from their reboot.
+func TestKnownIssueCopyWithTheSameDiskIDsDeletesObjects(t *testing.T) {
+	t.Parallel()
+	original := newTieredReplica(t)
+	original.writeDays(0, 1, "t1")
+	copied := original.copyDisk(original.diskID)
+	copied.deleteRange("power", 0, segment.Day)
+	copied.runPastGracePeriod()
+	_, err := original.copyDisk(original.diskID).countReadings("power")
+	knownissue.ExpectFailure(t, err)
 }
