@@ -21,6 +21,7 @@ type Batch struct {
 	Content uint64
 	ID      uint64 // Valid if HasID. It is needed only while the batch is recent.
 	HasID   bool
+	isGap   bool // See batch_gaps.go.
 }
 
 // NewBatch returns the record of key.
@@ -32,7 +33,7 @@ func NewBatch(key row.BatchKey) Batch {
 func (b Batch) Tick() int64 { return b.tick }
 
 // IsBelow reports whether every timestamp of the batch is certainly less than floor.
-func (b Batch) IsBelow(floor int64) bool { return b.tick < toTick(floor) }
+func (b Batch) IsBelow(floor int64) bool { return b.lastTick() < toTick(floor) }
 
 // CompareBatches orders records by time, then by content hash.
 func CompareBatches(left, right Batch) int {
@@ -92,6 +93,9 @@ type batchWriter struct {
 func (w *Writer) AddBatch(batch Batch) {
 	w.info.HasBatchIDs = w.info.HasBatchIDs || batch.HasID
 	w.info.BatchTimes = extendRanges(w.info.BatchTimes, batch.tick)
+	if batch.isGap {
+		w.info.BatchTimes[len(w.info.BatchTimes)-1].Max = expandTicks(batch.tick, batch.lastTick()).Max
+	}
 	w.batches.pending = append(w.batches.pending, batch)
 	if len(w.batches.pending) == batchesPerChunk {
 		w.writeBatchChunk()
@@ -117,11 +121,16 @@ func (w *Writer) writeBatchChunk() {
 	encoded := w.scratch[:0]
 	for base := int64(0); len(pending) > 0; {
 		first := pending[0]
+		encoded = binary.AppendVarint(encoded, first.tick-base)
+		base = first.tick
+		if first.isGap {
+			encoded, pending = binary.AppendUvarint(append(encoded, 0), uint64(first.lastTick()-first.tick)), pending[1:]
+			continue
+		}
 		count := 1
-		for count < len(pending) && pending[count].tick == first.tick && pending[count].HasID == first.HasID {
+		for count < len(pending) && pending[count].tick == first.tick && pending[count].HasID == first.HasID && !pending[count].isGap {
 			count++
 		}
-		encoded = binary.AppendVarint(encoded, first.tick-base)
 		encoded = binary.AppendUvarint(encoded, uint64(count)<<1|toFlag(first.HasID))
 		for _, batch := range pending[:count] {
 			encoded = binary.LittleEndian.AppendUint64(encoded, batch.Content)
@@ -129,7 +138,6 @@ func (w *Writer) writeBatchChunk() {
 				encoded = binary.LittleEndian.AppendUint64(encoded, batch.ID)
 			}
 		}
-		base = first.tick
 		pending = pending[count:]
 	}
 	w.pages.write(encoded)
@@ -154,6 +162,9 @@ func (r *Reader) ReadBatches(dst []Batch, chunk int) ([]Batch, error) {
 	for tick := int64(0); parser.remaining() > 0; {
 		tick += parser.Varint()
 		header := int(parser.Bounded(2*batchesPerChunk + 1))
+		if header == 0 {
+			dst = append(dst, newBatchGap(tick, tick+parser.Bounded(math.MaxUint64>>tickShift)))
+		}
 		recordBytes := 8 << (header & 1)
 		for records := parser.Fixed(header >> 1 * recordBytes); len(records) > 0; records = records[recordBytes:] {
 			batch := Batch{tick: tick, Content: binary.LittleEndian.Uint64(records), HasID: header&1 == 1}
@@ -174,6 +185,9 @@ func (r *Reader) HasBatch(key row.BatchKey) (bool, error) {
 		return false, err
 	}
 	r.batches, err = r.ReadBatches(r.batches[:0], chunk)
+	if err == nil {
+		err = checkNoGap(r.batches, target.tick)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -186,6 +200,9 @@ func (r *Reader) VisitBatches(tick int64, visit func(Batch)) error {
 	chunk, err := r.tables.searchTable(r.file, r.file.batchTable, Batch{tick: tick}.key())
 	for chunk = max(chunk, 0); err == nil && chunk < r.file.BatchChunkCount(); chunk++ {
 		r.batches, err = r.ReadBatches(r.batches[:0], chunk)
+		if err == nil {
+			err = checkNoGap(r.batches, tick)
+		}
 		for _, batch := range r.batches {
 			if batch.tick > tick {
 				return err

@@ -97,7 +97,7 @@ func (m *maintenance) updateNeeds(current *manifest.Version) {
 	current.UpdateDueSeconds.Store(min(dueSeconds, m.planner.FindRetrySeconds()))
 	canMerge := !current.LacksTombstones
 	current.NeedsMerge.Store(canMerge && m.policy.PlanMerge(current) != nil || m.planner.PlanBeforeMerge(current, nil, false) != nil ||
-		m.planner.PlanAfterMerges(current, math.MinInt64) != nil)
+		merge.PlanRepair(current) != nil || m.planner.PlanAfterMerges(current, math.MinInt64) != nil)
 	current.NeedsIdleMerge.Store(pending != nil || canMerge && m.policy.PlanIdleMerge(current) != nil ||
 		m.planner.PlanBeforeMerge(current, nil, true) != nil)
 }
@@ -117,6 +117,9 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 	var inputs []*manifest.Segment
 	if !current.LacksTombstones {
 		inputs = plan(current)
+	}
+	if inputs == nil {
+		inputs = merge.PlanRepair(current)
 	}
 	task := m.planner.PlanBeforeMerge(current, inputs, isIdle)
 	// A backlog of merges takes turns with the rollups, once those lack a segment that merges no further.

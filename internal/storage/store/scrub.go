@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/merge"
 )
 
 const (
@@ -49,6 +50,9 @@ func (s *Store) Scrub(maxBytes int64) error {
 				return err
 			}
 		}
+	}
+	if merge.PlanRepair(snapshot.state.Version) != nil { // Any read may have marked the segment, which creates no new version.
+		snapshot.state.Version.NeedsMerge.Store(true)
 	}
 	buffer := make([]byte, max(0, min(maxBytes, scrubReadBytes, snapshot.state.Version.SizeBytes+snapshot.state.Version.RollupBytes)))
 	for maxBytes > 0 {

@@ -207,6 +207,7 @@ func (j *job) write(ctx context.Context, file vfs.File, header segment.Header, t
 	for i, input := range j.inputs {
 		streams[i].reset(j, input, &workspace.decoder)
 		batchInputs[i] = &dedup.MergeInput{Reader: &streams[i].reader, KeepsIDs: dedup.IsRecent(input.FlushSeconds, j.runner.Now())}
+		batchInputs[i].SkipsDamage = j.skipsDamagedBatches(input)
 		if encoded, err := input.ReadExtent(input.Definitions); err != nil {
 			return segment.Result{}, err
 		} else if len(encoded) > 0 {
