@@ -100,6 +100,8 @@ func (r *requestState) rejectUnlessStored(parts, refusals []replica.Part) error 
 			r.refusesPartialWrite = false
 			return err
 		}
+	} else if len(parts) > 1 {
+		_, _ = r.lookUpBatchID() // A command without rows frees the series that a check holds. Otherwise they expire.
 	}
 	for index := range refusals {
 		if refusal := &refusals[index]; refusal.Outcome == replica.Absent {

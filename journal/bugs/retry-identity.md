@@ -17,6 +17,6 @@
 **Cost.** A scoped batch has a second record, about 10 bytes on disk, and a second entry in the node's table, which halves the time for which a full table remembers it.
 The shared key is XXH3, because it must equal the key of a write without a scope. So a scoped client that knows another's ID and whole content beforehand can make that batch count as a retry, which SHA-256 had prevented.
 
-**What remains.** A batch that was stored under a scope before format version 7 has no shared key, so only that scope recognizes it.
+**What remains.** A batch that was stored under a scope before format version 7 has no shared key, so only that scope recognizes it: the hash of its content cannot be computed without that scope's key (`TestKnownIssueRetryUnderAnotherScopeOfABatchFromBeforeFormat7`).
 
 **Tests.** `TestConcurrentCopiesOfAnyScopeApplyOnce`, `TestRetriesGetTheirFirstAnswerAcrossRetentionScopesAndARestore`, `TestBucketAliasIsCheckedUnderItsNormalizedName`, `TestIdentityOfABatchWithABucketAliasIgnoresTheFloor`.

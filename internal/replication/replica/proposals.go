@@ -36,6 +36,8 @@ type proposal struct {
 	nonce *DeletionNonce
 	// checkedThrough has, for each key of filterBatchID, the last index of the segments that a disk lookup has searched.
 	checkedThrough [2]topology.LogIndex
+	// hasConflictOnDisk means that those segments have the ID of that key with other content.
+	hasConflictOnDisk [2]bool
 	// reservedBytes is the memory that the series which data defines may take, and reservedSeriesCount bounds their number.
 	reservedBytes       int64
 	reservedSeriesCount int
@@ -266,6 +268,9 @@ func (h *proposalHandler) answerScopeCheck(g *group, p *proposal, header row.Bat
 
 // appendBatch appends a valid batch, unless its series exceed a limit or its ID is known.
 func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHeader, rows []byte) {
+	if len(rows) == 0 { // The request is being refused as a whole.
+		h.seriesMemory.releaseCheck(g, header.Key)
+	}
 	// A stored batch needs room only for series that were deleted since. Otherwise the limit comes
 	// first, which still reports the rows that an earlier release has trimmed without a record.
 	isIDFirst := h.options.Shared.RecordsOmissionsInEveryRelease(header) && len(g.store.Catalog().Dropped()) > 0
@@ -273,7 +278,7 @@ func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHea
 		return
 	}
 	if header.HasNamedRows {
-		isAdmitted := h.seriesMemory.admitSeries(g, p, rows)
+		isAdmitted := h.seriesMemory.admitSeries(g, p, header.Key, rows)
 		if !isAdmitted {
 			return
 		}
@@ -285,6 +290,7 @@ func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHea
 		}
 	}
 	if header.IsLookup {
+		h.seriesMemory.holdCheck(g, p, header.Key)
 		h.answer(g, p, Absent, nil)
 		return
 	}
@@ -325,6 +331,7 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 	g.proposedDirectoryEpoch = max(g.proposedDirectoryEpoch, sharding.DirectoryEpochOf(epoch))
 	index := g.core.Propose(consensus.EntryCommand, p.data)
 	g.retention.extend(p.data[RequestIDBytes:], index)
+	h.seriesMemory.releaseCheck(g, header.Key)
 	h.seriesMemory.reservedBytes += p.reservedBytes
 	g.reservedSeriesCount += p.reservedSeriesCount
 	var sharedKey row.BatchKey

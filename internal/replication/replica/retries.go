@@ -40,7 +40,7 @@ func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey)
 		case state == dedup.NeedsDisk:
 			h.lookUpBatch(g, *p, current, keyIndex)
 			return true
-		case state == dedup.Conflict && current == key: // The ID of a shared key belongs to another scope.
+		case (state == dedup.Conflict || p.hasConflictOnDisk[keyIndex]) && current == key: // The ID of a shared key belongs to another scope.
 			h.answer(g, p, Conflict, nil)
 			return true
 		}
@@ -58,7 +58,8 @@ func (h *proposalHandler) lookUpBatch(g *group, p proposal, key row.BatchKey, ke
 		state, p.checkedThrough[keyIndex], err = g.store.Batches().FindOnDisk(key)
 		return err
 	}, func() {
-		if state == dedup.Absent {
+		if state == dedup.Absent || state == dedup.Conflict {
+			p.hasConflictOnDisk[keyIndex] = p.hasConflictOnDisk[keyIndex] || state == dedup.Conflict
 			h.handleProposal(&p)
 			return
 		}

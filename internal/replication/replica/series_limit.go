@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
@@ -22,6 +23,7 @@ type seriesMemory struct {
 	*groupSet
 	// reservedBytes is what the unapplied entries of this node's leaders may define.
 	reservedBytes int64
+	checks        []seriesCheck
 	// reports come from the nodes whose catalogs fill over half of their limit.
 	reports map[topology.NodeID]seriesReport
 }
@@ -75,7 +77,7 @@ func (s *seriesMemory) findSeriesBudget(g *group) store.SeriesBudget {
 }
 
 // admitSeries reports whether all series that rows define fit, and sets p.reservedBytes. Otherwise it answers p.
-func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
+func (s *seriesMemory) admitSeries(g *group, p *proposal, key row.BatchKey, rows []byte) bool {
 	if g.shard == topology.MetadataShard {
 		return true
 	}
@@ -83,9 +85,12 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
 		s.countExpiredSeries(g)
 	}
 	budget := s.findSeriesBudget(g)
+	ownChecks, otherChecks := s.sumChecks(g, key)
+	budget.SizeBytes -= ownChecks.SizeBytes
+	budget.SeriesCount -= ownChecks.SeriesCount
 	unreserved := budget
-	unreserved.SizeBytes -= s.reservedBytes
-	unreserved.SeriesCount -= g.reservedSeriesCount
+	unreserved.SizeBytes -= s.reservedBytes + otherChecks.SizeBytes
+	unreserved.SeriesCount -= g.reservedSeriesCount + otherChecks.SeriesCount
 	refusedRows, reserved := g.store.ReserveSeries(rows, unreserved)
 	if len(refusedRows) == 0 {
 		p.reservedBytes = reserved.SizeBytes

@@ -115,17 +115,32 @@ func TestStuckFutureTimestampSearchesFewSegments(t *testing.T) {
 }
 
 // The conflict is only a diagnostic, which a full table gives up. The other content must never be taken for a duplicate, which would lose it.
-func TestReusedBatchIDIsANewBatchOnceItHasLeftAFullTable(t *testing.T) {
+func TestReencodedRetryIsAConflictAfterItHasLeftAFullTable(t *testing.T) {
 	t.Parallel()
-	replica := openReplica(t, memfs.New(), SharedOptions{Memory: memory.NewBudget(8 << 20)})
-	for number := range uint64(2*replica.shared.recent.GenerationSize() + 1) {
-		replica.applyNext(encodeNamedRows(row.BatchHeader{HasID: true, Key: makeBatchKey(number, 1)}, 1, "t0"))
+	for _, segmentCount := range []uint64{0, 1, 2 * dedup.MinFilteredSegments} {
+		now := time.Now()
+		replica := openReplica(t, memfs.New(), SharedOptions{Memory: memory.NewBudget(8 << 20), Now: func() time.Time { return now }})
+		batchCount := uint64(2*replica.shared.recent.GenerationSize() + 1)
+		for number := range batchCount {
+			replica.applyNext(encodeNamedRows(row.BatchHeader{HasID: true, Key: makeBatchKey(number, 1)}, 1, "t0"))
+			if number < segmentCount {
+				requireNoError(t, replica.flushAll())
+			}
+		}
+		first := makeBatchKey(0, 1)
+		reused := first
+		reused.Content++
+		for range 2 { // The first lookup builds the filter.
+			replica.requireBatchState(t, first, dedup.Applied)
+			replica.requireBatchState(t, reused, dedup.Conflict)
+			replica.requireBatchState(t, makeBatchKey(batchCount, 1), dedup.Absent)
+		}
+		later := reused
+		later.MaxTimestamp += segment.Day
+		replica.requireBatchState(t, later, dedup.Absent)
+		now = now.Add(2 * dedup.RecentPeriod)
+		replica.requireBatchState(t, reused, dedup.Absent)
 	}
-	first := makeBatchKey(0, 1)
-	replica.requireBatchState(t, first, dedup.Applied)
-	reused := first
-	reused.Content++
-	replica.requireBatchState(t, reused, dedup.Absent)
 }
 
 func TestOmittedRowsAreFoundAfterAFlushAMergeAndAStart(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 	minFilterWords     = 16
 )
 
-// tickFilter is a Bloom filter of the batches that are filed under one tick. A clock that is stuck in the future gives
+// tickFilter is a Bloom filter of the content and ID hashes that are filed under one tick. A clock that is stuck in the future gives
 // all batches of its gateway one tick, and without a filter each of them would search every segment.
 type tickFilter struct {
 	mutex sync.Mutex // Serializes extensions.
@@ -45,18 +45,28 @@ func (f *filterState) locateBits(content uint64) (word *atomic.Uint64, mask uint
 }
 
 func (f *filterState) addBatch(batch segment.Batch) {
-	if word, mask := f.locateBits(batch.Content); word.Load()&mask != mask {
+	f.addHash(batch.Content)
+	if batch.HasID {
+		f.addHash(batch.ID)
+	}
+}
+
+func (f *filterState) addHash(hash uint64) {
+	if word, mask := f.locateBits(hash); word.Load()&mask != mask {
 		word.Or(mask)
 		f.batchCount++
 	}
 }
 
+func (f *filterState) mayContain(hash uint64) bool {
+	word, mask := f.locateBits(hash)
+	return word.Load()&mask == mask
+}
+
 // findExcludedIndex returns the log index through which the batch was certainly not applied, or 0.
-func (f *filterState) findExcludedIndex(key row.BatchKey) topology.LogIndex {
-	if f == nil {
-		return 0
-	}
-	if word, mask := f.locateBits(key.Content); word.Load()&mask == mask {
+// If recent lacks IDs, no other batch up to that index has the ID either.
+func (f *filterState) findExcludedIndex(key row.BatchKey, recent *RecentTable) topology.LogIndex {
+	if f == nil || f.mayContain(key.Content) || f.mayContain(key.ID) && recent.lacksRecentIDs() {
 		return 0
 	}
 	return f.lastIndex

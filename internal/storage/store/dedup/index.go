@@ -69,16 +69,16 @@ func (x *Index) Find(key row.BatchKey, checkedThrough topology.LogIndex) State {
 			return records.findState(key, recent)
 		}
 	}
-	if times.mayHold(key, recent, checkedThrough) && times.mayHold(key, recent, max(checkedThrough, x.lookUpFilter(key).findExcludedIndex(key))) {
+	if times.mayHold(key, recent, checkedThrough) && times.mayHold(key, recent, max(checkedThrough, x.lookUpFilter(key).findExcludedIndex(key, x.recent))) {
 		return NeedsDisk
 	}
-	if recent.conflict {
+	if recent.conflict || slices.ContainsFunc(memtables, func(records *Records) bool { return records.containsDroppedID(key, recent) }) && x.recent.lacksRecentIDs() {
 		return Conflict
 	}
 	return Absent
 }
 
-// FindOnDisk looks key up in the segments, which cover the log through checkedThrough.
+// FindOnDisk looks key up in the segments, which cover the log through checkedThrough. Conflict implies that they lack key.
 func (x *Index) FindOnDisk(key row.BatchKey) (state State, checkedThrough topology.LogIndex, err error) {
 	segments := x.layers.PinSegments()
 	defer segments.Release()
@@ -91,12 +91,19 @@ func (x *Index) FindOnDisk(key row.BatchKey) (state State, checkedThrough topolo
 		if err != nil {
 			return Absent, 0, err
 		}
-		if excludedIndex := filter.findExcludedIndex(key); excludedIndex > 0 {
+		if excludedIndex := filter.findExcludedIndex(key, x.recent); excludedIndex > 0 {
 			return Absent, excludedIndex, nil
 		}
 	}
 	for i := 0; i < len(ranks) && state == Absent && err == nil; i++ {
 		state, err = findSegmentBatch(segments.OpenSegment(ranks[i]), key)
+	}
+	searchesID := state == Absent && x.recent.lacksRecentIDs()
+	for i := 0; searchesID && i < len(ranks) && state == Absent && err == nil; i++ {
+		var isReused bool
+		if isReused, err = segments.OpenSegment(ranks[i]).HasBatchID(key); isReused {
+			state = Conflict
+		}
 	}
 	return state, segments.DurableIndex(), err
 }

@@ -25,11 +25,13 @@ const (
 // A generation lasts RecentPeriod or longer, unless it fills up. The table also proves that a young segment lacks
 // an ID; without that proof a lookup reads the segment, so the table's size never affects at-most-once.
 type RecentTable struct {
-	mutex             sync.Mutex
-	now               func() time.Time
-	generation        uint64 // Starts at 1.
-	generationStart   time.Time
-	generationSize    int
+	mutex           sync.Mutex
+	now             func() time.Time
+	generation      uint64 // Starts at 1.
+	generationStart time.Time
+	generationSize  int
+	// lossEnd is when the last ID that the table has dropped for lack of room stops being recent.
+	lossEnd           time.Time
 	reservation       memory.Reservation
 	current, previous map[uint64]recentBatch
 	// loaded holds, by tick, the sorted content hashes that load has put into current. Most shards have the
@@ -89,10 +91,22 @@ func (r *RecentTable) computeSizeBytes() int64 {
 	return recentIDBytes * int64(len(r.current)+len(r.previous))
 }
 
-func (r *RecentTable) isFull() bool {
+// refusesLoad reports whether the table is full, and then records that it lacks recent IDs.
+func (r *RecentTable) refusesLoad() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.current) >= r.generationSize
+	isFull := len(r.current) >= r.generationSize
+	if isFull {
+		r.lossEnd = r.now().Add(RecentPeriod)
+	}
+	return isFull
+}
+
+// lacksRecentIDs reports whether only the records of a shard can show that an ID is reused.
+func (r *RecentTable) lacksRecentIDs() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.now().Before(r.lossEnd)
 }
 
 // expire begins a generation if the current one has ended.
@@ -103,6 +117,9 @@ func (r *RecentTable) expire() {
 		r.generation += 2
 		r.previous = nil
 	case age >= RecentPeriod || len(r.current) >= r.generationSize:
+		if age < RecentPeriod && len(r.previous) > 0 {
+			r.lossEnd = r.generationStart.Add(RecentPeriod)
+		}
 		r.generation++
 		r.previous = r.current
 	default:
@@ -246,7 +263,7 @@ func (r *RecentTable) LoadSegment(file *segment.File, flushSeconds int64) (Span,
 	var batches []segment.Batch
 	span := EmptySpan
 	for chunk := range file.BatchChunkCount() {
-		if r.isFull() {
+		if r.refusesLoad() {
 			return Span{}, nil
 		}
 		var err error

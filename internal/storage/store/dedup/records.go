@@ -16,6 +16,18 @@ type Records struct {
 	// contents indexes records[:indexedCount]. Lookups extend it, so followers never pay for it.
 	contents     map[uint64]struct{}
 	indexedCount int
+	// generations ascend, and have one element for each generation of RecentTable in which records were added.
+	generations []generationEnd
+	// ids indexes records[:indexedIDCount], whose IDs the node's table has dropped.
+	ids            map[uint64]struct{}
+	indexedIDCount int
+}
+
+// generationEnd describes the records that were added in or before a generation.
+type generationEnd struct {
+	generation   uint64
+	recordCount  int
+	maxTimestamp int64
 }
 
 // NewRecords returns an empty set.
@@ -32,7 +44,8 @@ type Answer struct {
 // It returns the number of records that it has added.
 func (r *Records) Add(recent *RecentTable, key, sharedKey row.BatchKey, answer Answer) (recordCount int) {
 	previousCount := len(r.records)
-	r.span = r.span.Join(recent.add(key.ID, key.Content))
+	added := recent.add(key.ID, key.Content)
+	r.span = r.span.Join(added)
 	r.records = append(r.records, segment.NewBatch(key))
 	r.maxTimestamp = max(r.maxTimestamp, key.MaxTimestamp)
 	r.addAnswer(key, answer)
@@ -41,6 +54,10 @@ func (r *Records) Add(recent *RecentTable, key, sharedKey row.BatchKey, answer A
 		r.addWithoutID(sharedKey)
 		r.addAnswer(sharedKey, answer)
 	}
+	if last := len(r.generations) - 1; last >= 0 && r.generations[last].generation == added.firstGeneration {
+		r.generations = r.generations[:last]
+	}
+	r.generations = append(r.generations, generationEnd{added.firstGeneration, len(r.records), r.maxTimestamp})
 	return len(r.records) - previousCount
 }
 
@@ -68,6 +85,27 @@ func (r *Records) contains(key row.BatchKey, recent recentLookup) bool {
 	}
 	_, found := r.contents[key.Content]
 	return found
+}
+
+// containsDroppedID reports whether a batch that the node's table no longer lists has the ID of key. It misses none with the timestamp of key.
+func (r *Records) containsDroppedID(key row.BatchKey, recent recentLookup) bool {
+	dropped := generationEnd{maxTimestamp: math.MinInt64}
+	for index := 0; index < len(r.generations) && r.generations[index].generation+1 < recent.generation; index++ {
+		dropped = r.generations[index]
+	}
+	if dropped.recordCount == 0 || key.MaxTimestamp > dropped.maxTimestamp { // So live batches build no index.
+		return false
+	}
+	if r.ids == nil {
+		r.ids = make(map[uint64]struct{}, dropped.recordCount)
+	}
+	for ; r.indexedIDCount < dropped.recordCount; r.indexedIDCount++ {
+		if record := &r.records[r.indexedIDCount]; record.HasID {
+			r.ids[record.ID] = struct{}{}
+		}
+	}
+	_, isFound := r.ids[key.ID]
+	return isFound
 }
 
 // addAnswer adds the further records of the batch with key.
