@@ -22,6 +22,7 @@ Each compares names. A URL proves nothing, since two may lead to the same storag
 3. The object was replaced more than a grace period ago. Or it was never listed, and its uploader's term in this epoch has ended or is the present one, whose jobs run one at a time.
 4. Every member has answered in this epoch that it has the replacing listing, and no stub of the object.
 5. No published list claims it. One of this history claims its listed objects until it expires. One of another history claims all that it has ever had, and never expires ([bug](bugs/copy-of-cluster-deletes-objects.md)).
+6. No listed object of the shard is missing. Otherwise an operator who removes another history's list too soon would turn the replacement, the last copy, into an unlisted upload (`TestUnlistedObjectStaysWhileAListedOneIsMissing`). The cost is that a shard with a lost object frees no space in the store until its remedy.
 
 ## What the proof does not cover
 

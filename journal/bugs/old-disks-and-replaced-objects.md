@@ -29,9 +29,9 @@
 A refusal would leave one remedy, deleting the overlap for all series, which destroys more than it protects: those writes were acknowledged, and the overlap is often one of timestamps only. Without a forced recovery it is refused. A list that was published before format 7 has no tombstones, so there a forced recovery accepts deletions too.
 The feed answers 410 in both cases. A replica that has yet to install the stub can serve earlier aggregates for that moment, beside a cursor from another replica.
 
-What a kept series retains of discarded entries, in [rollup files that the survivor had received](followers-wait-after-forced-recovery.md), is a different mechanism and is unchanged.
+What a kept series retains of discarded entries, in [rollup files that the survivor had received](followers-wait-after-forced-recovery.md), is a different mechanism and is unchanged. A record combines kept and discarded entries, and the readings have expired, so nothing can separate them (`TestKnownIssueTruncatedRollupsKeepDiscardedWrites`).
 
-**Cost.** A read of a segment loads one more atomic pointer per source. While an object is lost, each replica reads the shard's published lists every 5 s until it has a substitute. After a forced recovery, the operator now repeats a deletion that used to apply by itself.
+**Cost.** A read of a segment loads one more atomic pointer per source, which was not timed. While an object is lost, each replica reads the shard's published lists every 5 s until it has a substitute. After a forced recovery, the operator now repeats a deletion that used to apply by itself.
 
 **Changed test.** `TestForcedRecoveryKeepsDiskOlderThanGracePeriod` expected the abandoned deletion to appear. It now requires the remedy in `status`, repeats the deletion, and checks the same counts.
 

@@ -101,6 +101,25 @@ func TestRemovalOfAListOfOtherDisksReleasesItsObjects(t *testing.T) {
 	}
 }
 
+// The operator has removed the list of the later history too soon.
+func TestUnlistedObjectStaysWhileAListedOneIsMissing(t *testing.T) {
+	t.Parallel()
+	var replacement *segment.Listing
+	r := rollBack(t, false, func(r *tieredReplica) {
+		r.deleteRange("power", 0, segment.Hour)
+		replacement = r.versions.Current().Segments[0].Listing
+	})
+	for _, url := range r.objects.Bucket.ListURLs() {
+		if strings.HasSuffix(url, ".list") {
+			r.objects.Bucket.Set(url, nil)
+		}
+	}
+	r.runPastGracePeriod()
+	if !r.hasObject(replacement) {
+		t.Error("the only copy of the lost object's readings was removed")
+	}
+}
+
 // A clone of whole machines cannot be told from their reboot.
 func TestKnownIssueCopyWithTheSameDiskIDsDeletesObjects(t *testing.T) {
 	t.Parallel()

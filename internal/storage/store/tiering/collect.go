@@ -38,6 +38,7 @@ const (
 //  4. It was never listed, and is of a later term or of another epoch. Its listing may yet commit.
 //  5. Its uploader's grace period has not passed. That uploader may be of another history, and has yet to publish it.
 //  6. A list of other disks exists, and the object was not uploaded from one of ours. That list may be older than the object.
+//  7. A listed object is missing. Any other may then hold the last copy of its readings.
 //
 // A copy of the cluster has the same log as the original, so only the disks tell them apart. Ours are those of the members, and all
 // those in a list that has one of ours. Each leader thus inherits the former members from its predecessor's list.
@@ -62,6 +63,7 @@ type collection struct {
 	// claimedNames are those of the objects that rule 3 keeps. hasListOfOtherDisks enables rule 6.
 	claimedNames        map[string]bool
 	hasListOfOtherDisks bool
+	hasMissingObject    bool
 }
 
 // directoryScan holds the files of one directory, without the list that this replica has published there.
@@ -142,6 +144,7 @@ func (c *collection) collectDirectories(ctx context.Context) (err error) {
 		}
 	}
 	c.inheritDisks(scans)
+	c.hasMissingObject = c.isAnyObjectMissing(scans)
 	c.addClaims(scans)
 	for _, scan := range scans {
 		if failure := c.collectDirectory(ctx, scan); scan.isInUse() {
@@ -179,6 +182,17 @@ func (c *collection) scanDirectory(ctx context.Context, scan *directoryScan) err
 	return nil
 }
 
+// isAnyObjectMissing reports whether one of scans lacks a listed object of its directory.
+func (c *collection) isAnyObjectMissing(scans []*directoryScan) bool {
+	return slices.ContainsFunc(c.current.Objects.Listings, func(listing *segment.Listing) bool {
+		directory, fileName := splitURL(listing.ObjectURL())
+		return slices.ContainsFunc(scans, func(scan *directoryScan) bool {
+			_, isFound := slices.BinarySearch(scan.objectFiles, fileName)
+			return scan.url == directory && !isFound
+		})
+	})
+}
+
 func (c *collection) collectDirectory(ctx context.Context, scan *directoryScan) error {
 	if err := c.publishList(ctx, scan); err != nil { // It must have the inherited disks before their lists are removed.
 		return err
@@ -194,7 +208,7 @@ func (c *collection) collectDirectory(ctx context.Context, scan *directoryScan) 
 		name, _ := parseObjectName(fileName) // scanDirectory has checked it.
 		return c.claimedNames[name.String()] || c.hasListOfOtherDisks && !c.isOwnDisk(name.diskID) || !c.isUnused(name)
 	})
-	if len(unused) == 0 {
+	if len(unused) == 0 || c.hasMissingObject {
 		return nil
 	}
 	return c.removeObjects(ctx, scan.url, unused)
