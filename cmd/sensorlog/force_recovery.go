@@ -153,6 +153,10 @@ func (c *nodeForceRecoveryCommand) printResult(result recovery.ForcedRecoveryRes
 		fmt.Println("\nChanges of tokens and retention that only the given-up replicas hold are lost too, so revoked tokens")
 		fmt.Println("may be valid again. Afterwards, check `sensorlog token list` and `sensorlog retention`.")
 		fmt.Println("Nothing expires until `sensorlog retention set --confirm`.")
+		if !result.IsPlanOptional {
+			fmt.Print("\nThis plan knows only the nodes in the newest cluster map of a reachable node. Any node that joined later is given up too,\n" +
+				"with all of its writes. If the cluster has a node that `sensorlog status` does not show, start it and list again.\n")
+		}
 	}
 	if result.DiskRefusal != "" {
 		fmt.Println("\nNot listed: " + result.DiskRefusal)
@@ -215,10 +219,11 @@ func describeForcedRecovery(shard recovery.ForcedRecovery) string {
 	}
 	text += "; gives up " + cmp.Or(formatList(shard.LostNodes), "what that log lacks")
 	if shard.DiscardedLastIndex != 0 {
-		text += fmt.Sprintf("\n  also gives up a newer log through index %d, whose replica is damaged or whose disk is full or failed", shard.DiscardedLastIndex)
+		text += fmt.Sprintf("\n  also gives up a newer log through index %d, whose replica is damaged, is on a full or failed disk, or has left the metadata group",
+			shard.DiscardedLastIndex)
 	}
 	if len(shard.RebuiltNodes) > 0 {
-		text += "\n  deletes the other replicas, on " + formatList(shard.RebuiltNodes)
+		text += "\n  deletes the other replicas, on " + formatList(shard.RebuiltNodes) + ", but moves any that may have other writes to replicas/set-aside"
 	}
 	return text
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/backup"
@@ -135,7 +137,7 @@ func Open(config Config) (_ *Node, err error) {
 		FS: n.disk.FS(), Directory: config.DataDirectory, Transport: n.transport, Registerer: n.Registry, Logger: config.Logger,
 		Cluster: membership.Config{
 			ShardCount: config.ShardCount, ShardKey: config.ShardKey, LocalityKey: config.LocalityKey,
-			Origin: origin, CreationDelay: membership.DefaultCreationDelay,
+			Origin: origin, CreationDelay: membership.DefaultCreationDelay, MemberRecordPath: locateMemberRecord(config),
 		},
 	})
 	if err == nil && n.Agent.Map() == nil {
@@ -152,6 +154,12 @@ func Open(config Config) (_ *Node, err error) {
 	n.registerCertificateMetrics()
 	n.Registry.MustRegister(config.Memory, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return n, nil
+}
+
+// locateMemberRecord returns a path beside the witness that the node finds again without its data directory.
+func locateMemberRecord(config Config) string {
+	dataPath, _ := filepath.Abs(config.DataDirectory) // checkWitnessDirectory has reported the error.
+	return filepath.Join(config.WitnessDirectory, fmt.Sprintf("sensorlog-%016x.members", xxh3.HashString(config.Name+"\x00"+dataPath)))
 }
 
 func describeSelf(config Config) (self clustermap.Node, err error) {

@@ -20,4 +20,8 @@ Omitting such shards also while the metadata group works: a shard that is stuck 
 **Cost.** One more call and sync per other replica. If the recovery is then refused or canceled, those replicas wait for all members, or a vouch, as after a reboot.
 A recovery is refused while the survivor cannot reach a replica that the command's node can.
 
-**What remains.** Releases before 0.5.0 neither fence nor can be fenced. A fence on a disk that does not sync within a second is lost if that process restarts first.
+**What remains.** Releases before 0.5.0 neither fence nor can be fenced.
+
+**A fence on a stalled disk** was lost if that process restarted before the sync. Refusing the recovery then would have made every failed disk block it.
+The node now spoils its witness instead, which is in memory, until a frame with the fence is durable. A restart in between counts as a reboot, and so starts a poll.
+A frame that was already in flight must not validate the witness again (`TestFenceOutlastsARestartBeforeItsSync`). That costs one uncontended mutex per sync.

@@ -14,7 +14,16 @@ Reading the code showed a related race: the check for a new epoch could pass whi
 
 **What remains.** Files that neither a matching record nor [the log](replay-skips-rollup-truncation.md) proves current still leave the store before their replacement arrives: if an earlier release received them, the record is damaged, or 64 terms have passed in that catch-up.
 So are those of a disk from before the recovery, which may also hold days that the recovery kept. They are no longer deleted, but renamed into `quarantine/` before the manifest changes (`TestDroppedRollupsReachTheQuarantineAfterAnyCrash`).
-If all peers are lost before the download, their days get 503, and no command reads the quarantined files.
+An independent model showed on real processes that their days got 503 for good if all peers were lost before the download. Three changes end that:
+
+| Change | Why it is safe | Test |
+|---|---|---|
+| A download takes a quarantined file that has the peer's hash, so a current file returns at once | The peer has the same bytes | `TestDownloadOfDroppedRollupsUsesOnlyAnEqualFile` |
+| The survivor of a forced recovery takes the files back, and truncates them, if they are still ahead of its log and that has stayed in its epoch | It is the state of a replica that had kept them for lack of a sender | `TestForcedRecoveryRestoresQuarantinedRollups`, `TestSurvivorRestoresDroppedRollupsAfterAnyCrash` |
+| The replacement is fetched before the next segment | After a failure they alternate, so a peer's damaged file blocks nothing | `TestQuarantinedRollupsAreReplacedBeforeTheNextSegment` |
+
+The second change alone was the first attempt, and failed on real processes: the catch-up starved the repair, so the log had reached the new epoch first.
+Files that differ from the peer's stay in quarantine once the log has left their epoch, because their series IDs may mean other series by then (`TestDroppedRollupsAreNotRestoredOnceTheLogHasPassedThem`).
 
 Two further designs were rejected without being built. Truncating the files at the recovery's entry would silently omit later series if they are in fact current.
 Applying nothing until all replacements have arrived would stall the replica for the whole download, and for good if the peer's file is damaged.
@@ -22,4 +31,3 @@ Applying nothing until all replacements have arrived would stall the replica for
 **Cost.** Two syncs for each term in which a replica receives final files, only in a shard that has had a forced recovery.
 
 **Tests.** `TestRestartInCatchUpKeepsRollupsOfTheCurrentEpoch`, `TestReplicaKeepsOnlyRollupsOfItsOwnHistory`, `TestEpochCheckAwaitsARunningRollupInstall` and `TestReplicaWithoutALeaderKeepsReceivedRollups` fail without their fixes.
-`TestReplicaKeepsOnlyRollupsOfItsOwnHistory` shows what remains.

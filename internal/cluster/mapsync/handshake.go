@@ -45,6 +45,8 @@ type HandshakeReply struct {
 	Backup      string  `json:"backup,omitempty"`
 	// MemberAddress is that of a member of a cluster with the same seeds, which has contacted this node.
 	MemberAddress string `json:"member_address,omitempty"`
+	// CreationRefusal says which members of its former cluster the node awaits, before it takes part in creating a new one.
+	CreationRefusal string `json:"creation_refusal,omitempty"`
 	// A member reports its cluster.
 	ClusterID string              `json:"cluster_id,omitempty"`
 	Map       []byte              `json:"map,omitempty"`

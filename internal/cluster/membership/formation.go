@@ -114,6 +114,8 @@ func (f *formation) poll(ctx context.Context, answers []*mapsync.HandshakeReply)
 			failures[index] = &memberFoundError{seed}
 		case reply.MemberAddress != "":
 			failures[index] = &memberFoundError{reply.MemberAddress}
+		case reply.CreationRefusal != "":
+			failures[index] = errors.New(reply.CreationRefusal)
 		default:
 			answers[index] = &reply
 		}
@@ -214,6 +216,7 @@ func (m *Member) AnswerAsNonMember(request mapsync.HandshakeRequest, reply *maps
 		m.memberAddress = request.PeerAddress
 	}
 	reply.MemberAddress = m.memberAddress
+	reply.CreationRefusal = m.describeAwaitedMembersLocked()
 	reply.ShardCount = m.config.ShardCount
 	reply.ShardKey = m.config.ShardKey
 	reply.LocalityKey = m.config.LocalityKey

@@ -3,6 +3,8 @@ package membership_test
 import (
 	"context"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -163,5 +165,50 @@ func TestEmptiedSeedFoundsNoGroupOfAnUnchangedFirstMap(t *testing.T) {
 		if isFoundingDisk || machine.Agent.Member.IsFoundingDisk() {
 			t.Errorf("%s may found its groups: %t, and after a restart: %t", machine.Config.Self.Name, isFoundingDisk, machine.Agent.Member.IsFoundingDisk())
 		}
+	}
+}
+
+// Both seeds lose their disks while n3, which is no seed, is stopped. Only n2 has kept its record of the members.
+func TestEmptiedSeedsAwaitTheOtherMembers(t *testing.T) {
+	for name, test := range map[string]struct {
+		endWait       func(machines []*metadatatest.Machine)
+		isSameCluster bool
+	}{
+		"member returns": {func(machines []*metadatatest.Machine) { machines[2].Open() }, true},
+		"member is emptied too": {func(machines []*metadatatest.Machine) {
+			machines[2].Wipe()
+			machines[2].Open()
+		}, false},
+		"record is deleted": {func(machines []*metadatatest.Machine) {
+			machines[1].Stop()
+			_ = os.Remove(machines[1].Config.Cluster.MemberRecordPath) // The seeds go on waiting if this fails.
+			machines[1].Start()
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			machines := metadatatest.NewMachines(t, 3)
+			seeds := machines[:2]
+			var nodes []clustermap.Node
+			for _, machine := range machines {
+				machine.Config.Seeds = []string{seeds[0].Config.Self.PeerAddress, seeds[1].Config.Self.PeerAddress}
+				nodes = append(nodes, machine.Config.Self)
+			}
+			seeds[1].Config.Cluster.MemberRecordPath = filepath.Join(t.TempDir(), "members")
+			for _, machine := range machines {
+				machine.Open()
+				if err := machine.Agent.Member.Adopt(placement.BuildFirstMap("existing", nodes, 1, "turbine")); err != nil {
+					t.Fatal(err)
+				}
+				machine.Stop()
+			}
+			seeds[0].Wipe()
+			seeds[1].Wipe()
+			metadatatest.StartAll(seeds)
+			seeds[0].RequireWaitReason("nodes of its cluster existing have not answered")
+			test.endWait(machines)
+			if actual := metadatatest.RequireOneCluster(t, seeds); (actual == "existing") != test.isSameCluster {
+				t.Errorf("the seeds are in cluster %s, expected the existing one: %t", actual, test.isSameCluster)
+			}
+		})
 	}
 }

@@ -28,6 +28,9 @@ const (
 // DefaultCreationDelay is the value of Config.CreationDelay in a server.
 const DefaultCreationDelay = time.Second
 
+// minFormationInterval is the least mean time between two attempts to get an identity.
+const minFormationInterval = 50 * time.Millisecond
+
 // Config holds the settings with which a node creates a cluster, or which it expects of an existing one.
 type Config struct {
 	// ShardCount and ShardKey must match the cluster's. Zero values accept any.
@@ -39,6 +42,8 @@ type Config struct {
 	Origin Origin
 	// CreationDelay is how long the members of an existing cluster have to contact its emptied seeds, before those create a new one.
 	CreationDelay time.Duration
+	// MemberRecordPath, unless empty, is a file on tmpfs in which the node records the cluster's other members.
+	MemberRecordPath string
 }
 
 // Origin describes the backup from which a cluster is created.
@@ -67,6 +72,8 @@ type Member struct {
 	pollCount uint64
 	// memberAddress is the value of mapsync.HandshakeReply.MemberAddress.
 	memberAddress string
+	// awaited lists the members of this node's former cluster that must answer before a new one is created.
+	awaited memberRecord
 }
 
 // Open loads the data directory's identity into cache, if it has one, and serves the joins of other nodes.
@@ -76,6 +83,9 @@ func Open(config Config, local *localnode.Process, cache *mapsync.Cache, syncer 
 		return nil, err
 	}
 	if err := m.loadDiskID(); err != nil {
+		return nil, err
+	}
+	if err := m.loadMemberRecord(); err != nil {
 		return nil, err
 	}
 	joinProcedure.Serve(local.Endpoint, m.handleJoin)
@@ -89,9 +99,12 @@ func (m *Member) Bootstrap(ctx context.Context) error {
 	if m.cache.Map() != nil {
 		return m.checkStoredIdentity(ctx)
 	}
+	pollCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go m.pollFormerMembers(pollCtx)
 	f := &formation{member: m, answers: make([]*mapsync.HandshakeReply, len(m.local.Seeds))}
 	// The interval grows with the seed count, because every founder calls the first seed.
-	interval := 50*time.Millisecond + 3*time.Millisecond*time.Duration(len(m.local.Seeds))
+	interval := minFormationInterval + 3*time.Millisecond*time.Duration(len(m.local.Seeds))
 	var nextLogTime time.Time
 	for {
 		err := f.attempt(ctx)

@@ -25,7 +25,7 @@ type ForcedRecovery struct {
 	IsDamaged bool `json:"is_damaged,omitempty"`
 	// LostNodes hold the replicas that are abandoned, with whatever only they have.
 	LostNodes []string `json:"lost_nodes"`
-	// RebuiltNodes hold the other replicas, also former ones. They are deleted, and new ones are copied from Node.
+	// RebuiltNodes hold the other replicas, also former ones. They are deleted or set aside, and new ones are copied from Node.
 	RebuiltNodes []string `json:"rebuilt_nodes,omitempty"`
 	// DiscardedLastIndex is set if one of those has a newer log than Node, but is damaged, cannot write, or has left the metadata group.
 	DiscardedLastIndex topology.LogIndex `json:"discarded_last_index,omitempty"`
@@ -128,7 +128,9 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 			slices.ContainsFunc(observed.Replicas[group.Shard], func(report *observation.ReplicaReport) bool {
 				return report.Has(observation.MajorityLost) && slices.Contains(group.Members(), report.ID)
 			})
-		isMajorityLost = isMajorityLost || needsRolledBackVoter(observed, group, newest)
+		// The log of a single node may name former voters, and its poll then never finds the loss.
+		isSingleNodeLost := len(m.Nodes) == 1 && newest != nil && newest.LastIndex > 0 && newest.Has(observation.LostData)
+		isMajorityLost = isMajorityLost || isSingleNodeLost || needsRolledBackVoter(observed, group, newest)
 		isRolledBack := isRolledBack(observed, group, newest)
 		if !isRolledBack && (len(recovery.LostNodes) == 0 && !isMajorityLost || hasHealthyMajority(observed, group, newest)) {
 			continue
@@ -151,7 +153,7 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 }
 
 // preferFormerReplica lets an orphan replace kept, which may be nil, if its log is newer, or as new and its rank is higher.
-// A voter with data is never replaced by an orphan of a lower rank.
+// A voter that is not known to have lost data is never replaced by an orphan of a lower rank.
 // The metadata group needs a member to run its controller, and continues from the cached maps anyway.
 func preferFormerReplica(observed *observation.Snapshot, recovery *ForcedRecovery, kept *observation.ReplicaReport) {
 	group := recovery.group
@@ -159,7 +161,7 @@ func preferFormerReplica(observed *observation.Snapshot, recovery *ForcedRecover
 		return
 	}
 	var best *observation.ReplicaReport
-	if recovery.LastIndex > 0 && recovery.survivor != group.Move.Add {
+	if recovery.LastIndex > 0 && recovery.survivor != group.Move.Add && !kept.Has(observation.LostData) {
 		best = kept
 	}
 	isBetter := func(report, other *observation.ReplicaReport) bool {

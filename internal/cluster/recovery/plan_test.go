@@ -416,6 +416,7 @@ func TestForcedRecoveryComparesEveryFormerReplica(t *testing.T) {
 		"equal voter":       {[]report{newReport(9, 0), emptied, emptied, newReport(9, 0)}, 0, "keeps n1, discards [] through 0"},
 		"newer voter":       {[]report{newReport(10, observation.LostData), emptied, emptied, newReport(9, 0)}, 0, "keeps n1, discards [] through 0"},
 		"damaged former":    {[]report{newReport(3, 0), emptied, emptied, newReport(9, observation.Damaged)}, 0, "keeps n1, discards [n4] through 9"},
+		"both incomplete":   {[]report{newReport(3, observation.LostData), emptied, emptied, newReport(9, observation.Damaged)}, 0, "keeps n4, discards [] through 0"},
 		"damaged newest":    {[]report{newReport(3, 0), newReport(12, observation.Damaged), emptied, newReport(9, 0)}, 0, "keeps n4, discards [n2] through 12"},
 		"metadata group":    {[]report{newReport(3, 0), emptied, emptied, newReport(9, 0)}, topology.MetadataShard, "keeps n1, discards [n4] through 9"},
 	} {
@@ -429,8 +430,21 @@ func TestForcedRecoveryComparesEveryFormerReplica(t *testing.T) {
 		result := buildRecoveryResult(observation.NewSnapshot(current, reports))
 		plan := result.Shards[slices.IndexFunc(result.Shards, func(r ForcedRecovery) bool { return r.group.Shard == test.shard })]
 		actual := fmt.Sprintf("keeps %s, discards [%s] through %d", plan.Node, plan.DiscardedNode, plan.DiscardedLastIndex)
-		if actual != test.expected || result.IsPlanOptional != (plan.DiscardedLastIndex == 0) {
+		if actual != test.expected || result.IsPlanOptional != (plan.DiscardedLastIndex == 0 && !plan.IsDamaged) {
 			t.Errorf("%s: the plan %s, and is optional: %t; expected that it %s", name, actual, result.IsPlanOptional, test.expected)
+		}
+	}
+}
+
+// The node runs on a replica that another cluster has set aside, and awaits the voters of that cluster.
+func TestSingleNodeThatAwaitsFormerVotersIsListed(t *testing.T) {
+	for _, hasLostData := range []bool{true, false} {
+		report := observation.ReplicaReport{
+			ID: 1, LastIndex: 9, LastTerm: 2, Voters: []topology.ReplicaID{1, 2, 3}, Conditions: observation.Recovering | observation.Polling | observation.LostData.If(hasLostData),
+		}
+		plan := planForcedRecovery(observation.NewSnapshot(placementtest.NewMap(1, 1, 1, 1), map[topology.NodeID]*observation.NodeReport{1: {Replicas: []observation.ReplicaReport{report}}}))
+		if isListed := slices.ContainsFunc(plan, func(recovery ForcedRecovery) bool { return recovery.Shard == "0" }); isListed != hasLostData {
+			t.Errorf("with hasLostData = %t the plan is %+v", hasLostData, plan)
 		}
 	}
 }

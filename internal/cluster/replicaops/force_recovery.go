@@ -71,10 +71,14 @@ func (s *server) fenceOtherReplicas(ctx context.Context, group *clustermap.Group
 	others = slices.DeleteFunc(others, func(id topology.ReplicaID) bool { return id.Node() == s.local.NodeID() })
 	fenceCtx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
+	var keptLogEnd consensus.Position
+	if status, _ := s.local.FindReplicaStatus(group.Shard); !status.IsDamaged && !status.HasLostData {
+		keptLogEnd = consensus.Position{Index: status.LastIndex, Term: status.LastTerm}
+	}
 	replies := make([]Reply, len(others))
 	failures := make([]error, len(others))
 	rpc.ForEachConcurrently(others, func(index int, id topology.ReplicaID) {
-		replies[index], failures[index] = s.replicas.Call(fenceCtx, id.Node(), group, Fence, id)
+		replies[index], failures[index] = s.replicas.Send(fenceCtx, id.Node(), group, Request{Operation: Fence, Replica: id, Term: request.Term, KeptLogEnd: keptLogEnd})
 	})
 	if err := errors.Join(failures...); err != nil {
 		return rpc.Refusef("the shard was not changed, because another replica could not be stopped (%v); repeat the command", err)

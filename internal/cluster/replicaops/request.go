@@ -52,6 +52,8 @@ type Request struct {
 	// ReportedMembers have reported for the plan of a forced recovery, and NewestLogEnd is the newest end of their logs.
 	ReportedMembers []topology.ReplicaID `json:"reported_members,omitempty"`
 	NewestLogEnd    consensus.Position   `json:"newest_log_end,omitzero"`
+	// KeptLogEnd, in a fence, ends the log with which Term starts. It is zero if the survivor is damaged or has lost data.
+	KeptLogEnd consensus.Position `json:"kept_log_end,omitzero"`
 }
 
 // Reply holds the results of all operations. Each operation sets only its own.

@@ -26,6 +26,7 @@ type server struct {
 	replicas *Client
 	// replicaMutex makes checking the map atomic with creating or dropping a replica.
 	replicaMutex sync.Mutex
+	redundancy   redundancyRecord
 }
 
 // Serve answers the requests of every node's Client.
@@ -70,11 +71,14 @@ func (s *server) handleReplica(ctx context.Context, request Request) (reply Repl
 		reply.Replica = status.ID
 	case Create:
 		reply.Replica, err = engine.CreateReplica(ctx, shard)
+		if err == nil {
+			s.redundancy.recordReplica(shard, reply.Replica, group.Epoch)
+		}
 	case Drop:
 		if slices.Contains(group.Members(), request.Replica) {
 			return reply, fmt.Errorf("replica %v is a member in group version %d", request.Replica, group.Version)
 		}
-		err = engine.DropReplica(ctx, shard, request.Replica, group.Epoch)
+		err = s.handleDrop(ctx, group, request.Replica)
 	case Vouch:
 		if request.ProcessID != "" && request.ProcessID != s.local.ProcessID {
 			return reply, rpc.Refusef("%s", ReasonRestarted)
@@ -85,7 +89,7 @@ func (s *server) handleReplica(ctx context.Context, request Request) (reply Repl
 	case Repair:
 		reply.IsVerifying, err = s.handleRepair(ctx, shard)
 	case Fence:
-		reply.LogEnd, err = engine.Fence(ctx, shard, request.Replica, group.Epoch)
+		reply.LogEnd, err = s.handleFence(ctx, group, request)
 	case ForceRecovery:
 		err = s.handleForceRecovery(ctx, group, request)
 	case Describe:

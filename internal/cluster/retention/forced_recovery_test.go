@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,5 +41,45 @@ func TestUnconfirmedReadingsPeriodDoesNotConfirmTheRollupsPeriod(t *testing.T) {
 	status, err := c.service.Update(t.Context(), Change{Readings: new(Period(90 * day))}, false)
 	if warning := c.service.Describe(t.Context()).Warning; err != nil || !status.Applied || status.Warning != warning || !strings.Contains(warning, "forced recovery") {
 		t.Errorf("actual %+v, %v, and then the warning %q; expected an applied change and the warning in both", status, err, warning)
+	}
+}
+
+// The forced recovery continues from a record that lacks the last selector, or has never had one.
+func TestForcedRecoveryDropsNoSelectorOfTheShards(t *testing.T) {
+	for _, earlier := range []*[]string{nil, {"alarm"}} {
+		c := newTestCluster(t, 3)
+		update := func(change Change, isConfirmed bool) Status {
+			t.Helper()
+			status, err := c.service.Update(t.Context(), change, isConfirmed)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return status
+		}
+		expected := []string{"alarm", "event"}
+		requireSelectors := func(step string) {
+			t.Helper()
+			snapshot := c.shard.Snapshot()
+			defer snapshot.Release()
+			if actual := snapshot.KeepDeclaration().Selectors; !slices.Equal(actual, expected) {
+				t.Fatalf("after %s the shard has the selectors %v, expected %v", step, actual, expected)
+			}
+		}
+		update(Change{Readings: new(Period(30 * day)), Keep: earlier}, true)
+		record := c.clusterMap.Records[RecordKey]
+		update(Change{Readings: new(Period(30 * day)), Keep: &expected}, true)
+		c.clusterMap.Version, c.clusterMap.Records[RecordKey] = 1<<32, record
+		c.observe(c.Map())
+
+		update(Change{Keep: &[]string{"alarm", "other"}}, false)
+		requireSelectors("an unconfirmed change")
+		update(Change{}, true)
+		requireSelectors("the confirmation of the periods")
+		if err := c.service.adoptLoggedKeep(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if removed := update(Change{Keep: &[]string{"alarm"}}, false).RemovedKeep; !slices.Equal(removed, []string{"event"}) {
+			t.Errorf("the preview removes %v, expected [event]", removed)
+		}
 	}
 }

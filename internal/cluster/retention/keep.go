@@ -55,6 +55,34 @@ func (s settings) replaceKeep(selectors []string, now time.Time) settings {
 	return s
 }
 
+// adoptLoggedKeep gives the record the newest selectors of the led shards, if a forced recovery of the metadata group has lost them.
+// Shards log only committed declarations, so the one with the greatest version is the operator's last word.
+func (s *Service) adoptLoggedKeep(ctx context.Context) error {
+	if s.config.Cluster.Map().Epoch() == 0 {
+		return nil
+	}
+	var newest keep.Declaration
+	shards, _ := s.listLedShards()
+	for _, result := range s.config.Engine.Read(ctx, shards, false) {
+		if result.Err != nil {
+			continue
+		}
+		if logged := result.Snapshot.KeepDeclaration(); logged.Version > newest.Version {
+			newest = logged
+		}
+		result.Snapshot.Release()
+	}
+	if newest.Version <= s.current.Load().KeepVersion {
+		return nil
+	}
+	return s.config.Cluster.UpdateRecord(ctx, RecordKey, editRecord(func(previous settings) (settings, error) {
+		if newest.Version > previous.KeepVersion {
+			previous.Keep, previous.KeepVersion = newSelectorList(newest.Selectors), newest.Version
+		}
+		return previous, nil
+	}))
+}
+
 // listRemovedKeep returns the selectors of s that next lacks.
 func (s settings) listRemovedKeep(next settings) []string {
 	remaining := next.Keep.listSelectors()

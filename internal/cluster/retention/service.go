@@ -125,6 +125,7 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	var next settings
 	var now time.Time
 	var removedKeep []string
+	var mayRemoveLostKeep bool
 	if change.Keep != nil && !s.config.Format.Allows(topology.Format6) {
 		return Status{}, &rpc.RefusalError{Message: "keep needs every node at this release; finish the upgrade first"}
 	}
@@ -140,8 +141,6 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 		}
 		if change.Keep != nil {
 			next = next.replaceKeep(*change.Keep, time.Now())
-		} else if next.Epoch != previous.Epoch && next.KeepVersion != 0 { // The shards may have a change that a forced recovery has lost.
-			next = next.replaceKeep(next.Keep.listSelectors(), time.Now())
 		}
 		removedKeep = previous.listRemovedKeep(next)
 		if next.Rollups != Forever && (next.Readings == Forever || next.Readings > next.Rollups) {
@@ -151,6 +150,10 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 		var err error
 		next, now, err = s.computeDueFloors(ctx, next)
 		removesData := next.Floors != previous.Floors || len(removedKeep) > 0 && next.Floors != defaultSettings.Floors
+		// After a forced recovery, a shard may have floors that the record lacks, and selectors that adoptLoggedKeep has not seen yet.
+		epoch := s.config.Cluster.Map().Epoch()
+		mayRemoveLostKeep = change.Keep != nil && previous.Epoch != epoch
+		removesData = removesData || mayRemoveLostKeep || len(removedKeep) > 0 && epoch > 0
 		if err == nil && removesData && !isConfirmed {
 			err = errNotConfirmed
 		}
@@ -165,6 +168,9 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	status := next.describe()
 	if errors.Is(err, errNotConfirmed) {
 		status.Applied, status.RemovedKeep = false, removedKeep
+		if mayRemoveLostKeep {
+			status.Warning = "after the forced recovery, a shard without a leader may have further selectors, which this change would remove too"
+		}
 		return status, nil
 	} else if err != nil || next.Floors == defaultSettings.Floors && !next.HasDirections && next.KeepVersion == 0 {
 		return status, err
@@ -240,6 +246,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.runPeriodically(ctx, advanceInterval, s.advanceFloors) })
 	loops.Go(func() { s.runPeriodically(ctx, logInterval, s.updateProblem) })
 	loops.Go(func() { s.runPeriodically(ctx, examinationInterval, s.examineKeptSeries) })
+	loops.Go(func() { s.runPeriodically(ctx, examinationInterval, s.adoptLoggedKeep) })
 	s.runPeriodically(ctx, logInterval, s.logFloors)
 	loops.Wait()
 }
@@ -251,7 +258,7 @@ func (s *Service) runPeriodically(ctx context.Context, interval time.Duration, t
 			return
 		case <-time.After(interval):
 		}
-		if *s.current.Load() == defaultSettings {
+		if *s.current.Load() == defaultSettings && s.config.Cluster.Map().Epoch() == 0 { // A forced recovery may have lost the record.
 			continue
 		}
 		if err := task(ctx); err != nil && ctx.Err() == nil {

@@ -25,3 +25,13 @@ func (h *Host) Fence(shard topology.ShardID, id topology.ReplicaID, currentEpoch
 	})
 	return logEnd, err
 }
+
+// KeepFenceWithoutDisk makes a fence outlast a restart of the process, although the disk has not synced it.
+// Until the next sync, all replicas would start as after a reboot, and so with a new poll.
+func (h *Host) KeepFenceWithoutDisk(shard topology.ShardID) {
+	if g := h.groups.find(shard); g != nil {
+		g.core.RewriteAfter(g.core.LastIndex())
+		h.persistence.queueSync(g)
+		h.persistence.suspendWitness()
+	}
+}

@@ -52,10 +52,16 @@ func (g *group) hasJoinedAfterLoggedRecoveries() bool {
 		applied.Index > 0 && !slices.ContainsFunc(g.core.Entries(applied.Index), g.isOwnForcedRecovery)
 }
 
-// mayHaveDiscardedRollups reports whether final rollup files are ahead of a log of an earlier epoch. Only prepareNextEntry may then admit an entry.
+// mayHaveDiscardedRollups reports whether final rollup files are ahead of a log of an earlier epoch, or in quarantine. Only prepareNextEntry may then admit an entry.
 func (g *group) mayHaveDiscardedRollups() bool {
 	applied, _ := g.core.AppliedState()
-	return consensus.EpochOf(applied.Term) < consensus.EpochOf(g.core.Term()) && g.store.HasRollupsAfter(applied.Index)
+	return consensus.EpochOf(applied.Term) < consensus.EpochOf(g.core.Term()) && (g.store.HasRollupsAfter(applied.Index) || g.needsRollupRestore())
+}
+
+// needsRollupRestore reports whether final rollups are missing, and the quarantine has not been searched for them before the next entry.
+func (g *group) needsRollupRestore() bool {
+	_, isMissing := g.store.FindMissingRollups()
+	return isMissing && g.transfer.restoredIndex != g.core.Applied()+1
 }
 
 // hasOutlivedForcedRecovery reports whether the group has had other members since the forced recovery that is applied next.
@@ -78,12 +84,15 @@ func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
 		g.cancelTransfer()
 		return false
 	}
-	if !g.store.HasRollupsAfter(g.core.Applied()) {
+	startJob := m.startRollupTruncation
+	if g.needsRollupRestore() {
+		startJob = m.startRollupRestore
+	} else if !g.store.HasRollupsAfter(g.core.Applied()) {
 		return true
 	}
 	// Only its election proves that the replica is still the only voter.
 	if g.isLeader() && g.core.IsEpochDurable() && !g.isMerging && m.now >= g.retryTick && m.ctx.Err() == nil {
-		m.startRollupTruncation(g)
+		startJob(g)
 	}
 	return false
 }
@@ -124,6 +133,22 @@ func (m *maintenance) checkRollupEpoch(g *group, hasSender bool) (isChecked bool
 		})
 	}
 	return false
+}
+
+// startRollupRestore takes back the files that checkRollupEpoch has quarantined, because no peer will replace them.
+func (m *maintenance) startRollupRestore(g *group) {
+	g.transfer.isInstalling = true
+	g.isMerging = true
+	applied := g.appliedPosition()
+	var err error
+	m.runGroupJob(g, func() { err = g.store.RestoreRollups(applied) }, func() {
+		g.transfer.isInstalling = false
+		g.isMerging = false
+		m.recordJobResult(g, "restore of rollups", &m.counters.Merges, err)
+		if err == nil {
+			g.transfer.restoredIndex = applied.Index + 1
+		}
+	})
 }
 
 func (m *maintenance) startRollupTruncation(g *group) {

@@ -19,6 +19,8 @@ type lifecycle struct {
 	proposals   *proposalHandler
 	// droppedGroups keep their files until their drop record is durable and their jobs and queries have ended.
 	droppedGroups []*group
+	// savingGroups are writing their logs in setAsideGroup.
+	savingGroups []*group
 	// createRetryTick delays the recreation of replicas after an error.
 	createRetryTick uint64
 	// unfoundedShards are the added shards whose founding replica is still to be created. With isFounding, that of the first is being opened.
@@ -227,9 +229,9 @@ func (c *lifecycle) tick() {
 		if successor == 0 || c.hasLeftGroup(replicaKey{g.shard, successor}) {
 			continue
 		}
-		err := c.dropReplica(g.shard, g.core.ID())
-		if err == nil {
-			c.recreateGroup(g.shard, successor)
+		// The successor's data is gone with its disk, and the peers may have lost theirs too.
+		if !slices.Contains(c.savingGroups, g) && c.now >= c.createRetryTick {
+			c.setAsideGroup(g, func(err error) { c.replaceGroup(g, successor, err) })
 		}
 	}
 	c.droppedGroups = slices.DeleteFunc(c.droppedGroups, func(g *group) bool {
@@ -246,11 +248,22 @@ func (c *lifecycle) tick() {
 	})
 }
 
+// replaceGroup drops g for its successor, unless saveErr says that it could not be set aside.
+func (c *lifecycle) replaceGroup(g *group, successor topology.ReplicaID, saveErr error) {
+	if saveErr != nil {
+		c.createRetryTick = c.now + ticksPerSecond
+		c.options.Logger.Error("cannot replace a former replica", "shard", g.shard, "error", saveErr)
+	} else if !g.isDropped && g.core.FindSuccessor() == successor {
+		c.dropGroup(g)
+		c.recreateGroup(g.shard, successor)
+	}
+}
+
 func (c *lifecycle) deleteStore(shard topology.ShardID, unused *store.Store, directory string) {
 	var err error
 	c.env.Run(func() {
 		unused.Close()
-		err = c.options.FS.RemoveAll(directory)
+		err = c.removeDirectory(directory)
 	}, func() {
 		if err != nil {
 			c.options.Logger.Error("cannot delete a dropped replica; the next start retries", "shard", shard, "error", err)

@@ -227,15 +227,20 @@ func (r *replay) replayFrame(file uint64, payload []byte) error {
 			replayed.group.walUse.stateFile = file
 			continue
 		}
-		previous := consensus.Position{Index: topology.LogIndex(decoder.Uvarint()), Term: topology.Term(decoder.Uvarint())}
-		commit := decoder.Uvarint()
-		r.entries = consensus.DecodeEntries(&decoder, r.entries[:0])
-		validateCommands(&decoder, r.entries)
-		if decoder.Err() == nil {
-			replayed.replayEntries(file, previous, r.entries, topology.LogIndex(commit))
-		}
+		r.replayEntriesRecord(replayed, file, &decoder)
 	}
 	return decoder.Err()
+}
+
+// replayEntriesRecord applies the record of kind walEntries whose header decoder has passed, unless it is malformed.
+func (r *replay) replayEntriesRecord(replayed *replayedGroup, file uint64, decoder *wire.Decoder) {
+	previous := consensus.Position{Index: topology.LogIndex(decoder.Uvarint()), Term: topology.Term(decoder.Uvarint())}
+	commit := decoder.Uvarint()
+	r.entries = consensus.DecodeEntries(decoder, r.entries[:0])
+	validateCommands(decoder, r.entries)
+	if decoder.Err() == nil {
+		replayed.replayEntries(file, previous, r.entries, topology.LogIndex(commit))
+	}
 }
 
 // replayEntries applies a record that says: the log is the prefix through previous, then entries.
@@ -281,18 +286,25 @@ func (r *replay) startGroups(isCurrent, hasLostData bool) error {
 		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(b.state.Base.Index, a.state.Base.Index), cmp.Compare(a.id, b.id))
 	})
 	for _, replayed := range sorted {
-		isUnused := !replayed.hasState && replayed.state.Base.Index == 0 && len(replayed.state.Entries) == 0
-		isObsolete := h.persistence.isDropped(replayed.replicaKey) || h.groups.find(replayed.shard) != nil
+		isDropped := h.persistence.isDropped(replayed.replicaKey)
+		hasSavedLog := false
+		if !replayed.hasState && !isDropped {
+			var err error
+			if hasSavedLog, err = r.loadSavedLog(replayed); err != nil {
+				return err
+			}
+		}
+		isUnused := !replayed.hasState && !hasSavedLog && replayed.state.Base.Index == 0 && len(replayed.state.Entries) == 0
+		isObsolete := isDropped || h.groups.find(replayed.shard) != nil
 		if isObsolete || isUnused {
 			delete(r.groups, replayed.replicaKey)
+			hasData := replayed.state.Base.Index > 0 || len(replayed.state.Entries) > 0 || replayed.group.store.HasRollupsAfter(0)
 			replayed.group.store.Close()
 			if replayed.isDamaged && !isObsolete { // Its quarantine may be the last copy of its data.
 				h.lifecycle.logDamage(replayed)
 				continue
 			}
-			if err := h.options.FS.RemoveAll(h.groupDirectory(replayed.shard, replayed.id)); err != nil {
-				return err
-			}
+			r.removeReplica(replayed, hasData)
 			continue
 		}
 		if replayed.hasGap {
@@ -303,6 +315,25 @@ func (r *replay) startGroups(isCurrent, hasLostData bool) error {
 			replayed.state.HardState.DataLoss = consensus.LossProven
 		}
 		h.lifecycle.startGroup(replayed, isLost || !isCurrent || !replayed.hasState)
+		if hasSavedLog {
+			replayed.group.core.RewriteAfter(0) // The next start reads only the WAL.
+		}
 	}
 	return nil
+}
+
+// removeReplica removes the directory of a closed replica. Only a drop record shows that its data is not needed.
+func (r *replay) removeReplica(replayed *replayedGroup, hasData bool) {
+	c := r.host.lifecycle
+	directory := c.groupDirectory(replayed.shard, replayed.id)
+	var err error
+	if !c.persistence.isDropped(replayed.replicaKey) {
+		err = c.saveLog(directory, encodeSavedLog(replayed.state), hasData)
+	}
+	if err == nil {
+		err = c.removeDirectory(directory)
+	}
+	if err != nil {
+		c.options.Logger.Error("cannot remove a former replica; the next start retries", "shard", replayed.shard, "error", err)
+	}
 }

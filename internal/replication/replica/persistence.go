@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
@@ -108,6 +109,10 @@ type persistence struct {
 	// dropsFile holds the latest copy of the drop records, which hasDrops says are in the frame in flight.
 	dropsFile             uint64
 	areDropsDue, hasDrops bool
+
+	// witnessMutex guards the witness and firstWitnessedFrame, the least startCount of a frame that the witness may call current.
+	witnessMutex        sync.Mutex
+	firstWitnessedFrame uint64
 }
 
 // canSync reports whether startSync has anything to write.
@@ -169,13 +174,14 @@ func (p *persistence) appendWrite(g *group) {
 }
 
 func (p *persistence) writeFrame() {
+	frameNumber := p.startCount
 	var position wal.Position
 	var err error
 	p.env.Run(func() {
 		failpoint.Stall()
 		position, err = p.log.Append(p.frame)
 		if err == nil {
-			p.options.Witness.Store(p.options.WAL.Incarnation, position.Sequence)
+			p.storeWitness(frameNumber, position.Sequence)
 		}
 	}, func() {
 		if err != nil {
@@ -197,6 +203,27 @@ func (p *persistence) writeFrame() {
 			p.checkpointGroups()
 		}
 	})
+}
+
+// storeWitness records a synced frame. It runs outside the Host's mutex.
+func (p *persistence) storeWitness(frameNumber, sequence uint64) {
+	p.witnessMutex.Lock()
+	defer p.witnessMutex.Unlock()
+	incarnation := p.options.WAL.Incarnation
+	if frameNumber < p.firstWitnessedFrame {
+		incarnation = ^incarnation
+	}
+	p.options.Witness.Store(incarnation, sequence)
+}
+
+// suspendWitness makes a start before the sync of the next frame count as one after a reboot.
+// The witness gets another incarnation than the WAL's, and keeps its sequence, which still shows an old disk.
+func (p *persistence) suspendWitness() {
+	p.witnessMutex.Lock()
+	defer p.witnessMutex.Unlock()
+	p.firstWitnessedFrame = p.startCount + 1
+	_, sequence, _ := p.options.Witness.Load()
+	p.options.Witness.Store(^p.options.WAL.Incarnation, sequence)
 }
 
 func (p *persistence) completeSync() {

@@ -216,3 +216,65 @@ func TestEpochCheckAwaitsARunningRollupRemoval(t *testing.T) {
 		t.Fatal("checkRollupEpoch failed after the removal of the files")
 	}
 }
+
+// startReplicaWithDroppedRollups returns a replica in epoch 1 whose first segment relies on final rollups that it has quarantined.
+func startReplicaWithDroppedRollups(t *testing.T) (*hostPair, *group) {
+	t.Helper()
+	pair, g := startPreparedReplica(t, consensus.NewEpochTerm(1, 0), func(replayed *replayedGroup) error {
+		sender, _, err := store.Open(memfs.New(), "/sender", store.NewShared(store.SharedOptions{}))
+		if err != nil {
+			return err
+		}
+		for index, command := range [][]byte{encodeBatchAt(0, "power"), store.EncodeRetention(segment.Day, math.MinInt64)} {
+			sender.Apply(topology.LogIndex(index+1), command)
+			sender.Seal(store.Position{Index: topology.LogIndex(index + 1), Term: 1})
+			err = errors.Join(err, sender.Flush())
+		}
+		for err == nil && sender.NeedsMerge() {
+			err = sender.Merge(t.Context())
+		}
+		replayed.state.Base, replayed.state.Commit = consensus.Position{Index: 1, Term: 1}, 1
+		return errors.Join(err, copyPinnedFile(sender.PinRollups(0), replayed.group.store), copyPinnedFile(sender.PinSegment(1), replayed.group.store))
+	})
+	pair.hosts[2].maintenance.checkRollupEpoch(g, true)
+	pair.runTicks(1)
+	if _, isMissing := g.store.FindMissingRollups(); !isMissing {
+		t.Fatalf("the store with index %d lacks no rollups", g.store.Durable().Index)
+	}
+	return pair, g
+}
+
+func copyPinnedFile(pinned *store.PinnedSegment, target *store.Store) error {
+	defer pinned.Release()
+	download, err := target.BeginDownload(pinned.Descriptor())
+	if err != nil {
+		return err
+	}
+	defer download.Close()
+	content := make([]byte, pinned.Descriptor().Bytes())
+	_, err = pinned.ReadFile(0, 0, content)
+	return errors.Join(err, download.Write(content), download.Finish(), target.Install(download, store.Position{}))
+}
+
+func TestForcedRecoveryRestoresQuarantinedRollups(t *testing.T) {
+	pair, g := startReplicaWithDroppedRollups(t)
+	if err := pair.hosts[2].ForceRecovery(0); err != nil {
+		t.Fatal(err)
+	}
+	pair.runTicks(3 * ElectionTicks)
+	if !g.core.IsReady() || g.store.NeedsRepair() {
+		t.Fatalf("the survivor has the status %+v, expected a ready leader with all rollups", g.status())
+	}
+}
+
+func TestQuarantinedRollupsAreReplacedBeforeTheNextSegment(t *testing.T) {
+	pair, g := startReplicaWithDroppedRollups(t)
+	// Every call fails, as if the sender's rollups were damaged, which must not block the catch-up.
+	for _, expected := range []bool{true, false, true} {
+		pair.hosts[2].receiver.startOfferedDownload(g)
+		if actual := g.transfer.download.isRepair; actual != expected {
+			t.Fatalf("the download is a repair: %t, expected %t", actual, expected)
+		}
+		pair.runTicks(1)
+	}
+}

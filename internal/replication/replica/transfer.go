@@ -49,11 +49,15 @@ type groupTransfer struct {
 	markerRepairTick, markerRepairDelay uint64
 	// failureCount is the number of failed downloads since the last successful one.
 	failureCount int
+	// hasRepairFailed means that the last download was a repair that has failed, so that the next may be an offered segment.
+	hasRepairFailed bool
 	// repairsFromPollingPeers is set before a forced recovery, which would delete their segments.
 	repairsFromPollingPeers bool
 	verification            fileVerification
 	// rollupEpoch is the epoch for which checkRollupEpoch has succeeded.
 	rollupEpoch uint32
+	// restoredIndex is the first entry of the last forced recovery for which startRollupRestore has succeeded.
+	restoredIndex topology.LogIndex
 	// isInstallingRollups and isDroppingRollups delay checkRollupEpoch for another epoch.
 	isInstallingRollups, isDroppingRollups bool
 	// copyFailureCount is the number of attempts since the replica has begun to need a rollupCopy.
@@ -166,6 +170,14 @@ func (r *segmentReceiver) canStartOfferedDownload(g *group) bool {
 
 func (r *segmentReceiver) startOfferedDownload(g *group) {
 	t := &g.transfer
+	// A segment of the present epoch ends the chance to restore quarantined rollups, so their replacement comes first.
+	applied, _ := g.core.AppliedState()
+	timestamp, lacksRollups := g.store.FindMissingRollups()
+	if lacksRollups && !t.hasRepairFailed && consensus.EpochOf(applied.Term) < consensus.EpochOf(g.core.Term()) {
+		repair := &download{group: g, from: t.offer.From.Node(), isRepair: true, isUrgent: t.offer.IsUrgent}
+		r.startDownload(repair, g.encodeDescribeCall(callDescribeRollups, uint64(timestamp)))
+		return
+	}
 	t.offerExpiry = 0
 	d := &download{group: g, from: t.offer.From.Node(), index: g.core.Applied() + 1, isUrgent: t.offer.IsUrgent}
 	r.startDownload(d, encodeCall(callDescribe, g.shard, uint64(d.index)))
@@ -422,6 +434,7 @@ func (r *segmentReceiver) installRollups(d *download) {
 func (r *segmentReceiver) endDownload(d *download, err error) {
 	g := d.group
 	g.transfer.isInstallingRollups = false
+	g.transfer.hasRepairFailed = d.isRepair && err != nil && d.ctx.Err() == nil
 	hasLackedSpace := g.transfer.lacksSpace
 	g.transfer.lacksSpace = err != nil && (g.transfer.lacksSpace || errors.Is(err, syscall.ENOSPC))
 	if err == nil {

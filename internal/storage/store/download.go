@@ -72,16 +72,30 @@ func (s *Store) beginDownload(descriptor Descriptor, freedBytes int64) (*Downloa
 		download.discard()
 	}
 	s.quarantine.shrink(descriptor)
-	number, err := download.allocateNumber()
+	if _, err := download.createFile(freedBytes); err != nil {
+		return nil, err
+	}
+	if descriptor.IsRollup() && !descriptor.IsDerived {
+		if err := download.fillFromQuarantine(); err != nil {
+			download.Close()
+			return nil, err
+		}
+	}
+	return download, nil
+}
+
+func (d *Download) createFile(freedBytes int64) (*Download, error) {
+	number, err := d.allocateNumber()
 	if err != nil {
 		return nil, err
 	}
-	download.path = filepath.Join(s.directory.Path, fmt.Sprintf("%012d%s", number, manifest.PartialSuffix))
-	download.file, err = s.directory.FileSystem.Create(download.path)
+	directory := d.store.directory
+	d.path = filepath.Join(directory.Path, fmt.Sprintf("%012d%s", number, manifest.PartialSuffix))
+	d.file, err = directory.FileSystem.Create(d.path)
 	if err != nil {
-		return nil, s.directory.RecreateDirectory(err)
+		return nil, directory.RecreateDirectory(err)
 	}
-	return download.reserveSpace(freedBytes)
+	return d.reserveSpace(freedBytes)
 }
 
 func isFinalRange(days row.TimeRange) bool {

@@ -98,7 +98,11 @@ func (s *Store) moveFinalsToQuarantine(index topology.LogIndex) error {
 	}
 	s.shared.options.Logger.Warn("final rollups that may predate a forced recovery are quarantined, and fetched again",
 		"directory", s.directory.Path, "files", names)
-	return s.directory.QuarantineFiles(names)
+	marker := formatDropMarker(s.Durable().Term)
+	if err := vfs.WriteFileAtomically(s.directory.FileSystem, filepath.Join(s.directory.Path, marker), nil); err != nil {
+		return err
+	}
+	return s.directory.QuarantineFiles(append([]string{marker}, names...))
 }
 
 // quarantineFinalsAfter copies the files, because Open deletes any that the rollup manifest no longer lists.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
@@ -114,6 +115,65 @@ func TestDroppedRollupsReachTheQuarantineAfterAnyCrash(t *testing.T) {
 		}
 		if actual, err := vfs.ReadFile(fileSystem, files[0].Path); !slices.Equal(actual, expected) {
 			t.Fatalf("after crash %d, %s differs from the dropped file (error: %v)", index, files[0].Path, err)
+		}
+	}
+}
+
+func TestSurvivorRestoresDroppedRollupsAfterAnyCrash(t *testing.T) {
+	t.Parallel()
+	survivor, random := newSurvivor(t, true), rand.New(rand.NewPCG(1, 2))
+	requireNoError(t, survivor.DropRollupsAfter(1))
+	var crashed []*memfs.FS
+	survivor.fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation != memfs.OperationRead && operation != memfs.OperationOpen {
+			crashed = append(crashed, survivor.fileSystem.Crash(random))
+		}
+		return nil
+	})
+	requireNoError(t, survivor.RestoreRollups(makePosition(1)))
+	for _, fileSystem := range append(crashed, survivor.fileSystem.Crash(random)) {
+		recovered := openReplica(t, fileSystem, survivor.options)
+		requireNoError(t, recovered.RestoreRollups(makePosition(1)))
+		requireNoError(t, recovered.TruncateRollups(t.Context(), makePosition(1)))
+		survivor.expected.requireEqual(t, recovered.Store)
+	}
+}
+
+func TestDownloadOfDroppedRollupsUsesOnlyAnEqualFile(t *testing.T) {
+	t.Parallel()
+	for _, isEqual := range []bool{true, false} {
+		survivor := newSurvivor(t, true)
+		pinned := survivor.PinRollups(0)
+		descriptor := pinned.Descriptor()
+		pinned.Release()
+		requireNoError(t, survivor.DropRollupsAfter(1))
+		if !isEqual {
+			descriptor.Files = []FileInfo{{Size: descriptor.Bytes()}}
+		}
+		download, err := survivor.BeginDownload(descriptor)
+		requireNoError(t, err)
+		if _, offset, _, isDone := download.Next(); isDone != isEqual || !isDone && offset != 0 {
+			t.Fatalf("with an equal file: %t, the download continues at offset %d of %d", isEqual, offset, descriptor.Bytes())
+		}
+		if isEqual {
+			requireNoError(t, errors.Join(download.Finish(), survivor.Install(download, Position{})))
+		}
+		download.Close()
+		if survivor.NeedsRepair() == isEqual {
+			t.Errorf("with an equal file: %t, the store needs a repair: %t", isEqual, survivor.NeedsRepair())
+		}
+	}
+}
+
+// Entries of a later epoch may have given the file's series IDs to other series, and entries after its index may have deleted its readings.
+func TestDroppedRollupsAreNotRestoredOnceTheLogHasPassedThem(t *testing.T) {
+	t.Parallel()
+	for _, applied := range []Position{{Index: 2, Term: consensus.NewEpochTerm(1, 1)}, makePosition(100)} {
+		survivor := newSurvivor(t, true)
+		requireNoError(t, survivor.DropRollupsAfter(1))
+		requireNoError(t, survivor.RestoreRollups(applied))
+		if _, isMissing := survivor.FindMissingRollups(); !isMissing {
+			t.Errorf("the rollups were restored at %+v, expected them to stay missing", applied)
 		}
 	}
 }

@@ -143,6 +143,11 @@ func (e *Engine) DropReplica(ctx context.Context, shard topology.ShardID, id top
 	})
 }
 
+// SetAsideReplica returns once a drop of replica id would keep its files and its log.
+func (e *Engine) SetAsideReplica(ctx context.Context, shard topology.ShardID, id topology.ReplicaID) error {
+	return e.perform(ctx, func() (replica.Condition, error) { return e.host.SetAsideReplica(shard, id), nil })
+}
+
 // Vouch ends the replica's recovery on the operator's word that its disk is current.
 func (e *Engine) Vouch(ctx context.Context, shard topology.ShardID) error {
 	return e.performDurably(ctx, func() error { return e.host.Vouch(shard) })
@@ -156,21 +161,21 @@ func (e *Engine) WithholdReports(shard topology.ShardID) (resumeReports func(), 
 	return func() { e.update(resume) }, err
 }
 
-// Fence is Host.Fence. It is in effect at once, and durable on return unless the disk takes over a second.
+// Fence is Host.Fence. It is in effect at once, and outlasts a restart once it has returned, even if the disk does not sync.
 func (e *Engine) Fence(ctx context.Context, shard topology.ShardID, id topology.ReplicaID, currentEpoch uint32) (logEnd consensus.Position, err error) {
 	err = replica.ErrStopped
 	e.update(func() { logEnd, err = e.host.Fence(shard, id, currentEpoch) })
-	if err == nil {
-		e.awaitSyncBriefly(ctx, shard)
+	if err == nil && !e.awaitSyncBriefly(ctx, shard) && !e.update(func() { e.host.KeepFenceWithoutDisk(shard) }) {
+		err = replica.ErrStopped
 	}
 	return logEnd, err
 }
 
 // awaitSyncBriefly waits up to a second for a sync of the replica's state.
-func (e *Engine) awaitSyncBriefly(ctx context.Context, shard topology.ShardID) {
+func (e *Engine) awaitSyncBriefly(ctx context.Context, shard topology.ShardID) (isSynced bool) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_ = e.ProbeDisk(ctx, shard) // The status reports a disk that fails.
+	return e.ProbeDisk(ctx, shard) == nil // The status reports a disk that fails.
 }
 
 // ForceRecovery makes the local replica the shard's only voter, in a new epoch that starts in minimumTerm or later.

@@ -1,0 +1,57 @@
+package replicaops
+
+import (
+	"context"
+	"sync"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+)
+
+// redundancyRecord remembers, for each shard, an epoch whose log has every entry of the local replica. A restart forgets it, which only keeps more files.
+type redundancyRecord struct{ byShard sync.Map }
+
+type redundantReplica struct {
+	id    topology.ReplicaID
+	epoch uint32
+}
+
+func (r *redundancyRecord) recordReplica(shard topology.ShardID, id topology.ReplicaID, epoch uint32) {
+	r.byShard.Store(shard, redundantReplica{id, epoch})
+}
+
+// recordFence notes a fenced replica whose log is a prefix of the one that the recovery keeps. Logs that end in one term come from one leader.
+// A replica that has lost data may have later entries in its quarantine.
+func (r *redundancyRecord) recordFence(status replica.Status, request Request) {
+	isPrefix := status.LastIndex > 0 && status.LastTerm == request.KeptLogEnd.Term && status.LastIndex <= request.KeptLogEnd.Index
+	if isPrefix && !status.HasLostData {
+		r.recordReplica(status.Shard, status.ID, consensus.EpochOf(request.Term))
+	}
+}
+
+// isRedundant reports whether the voters of epoch have every acknowledged write of a replica that is not among them.
+// Consensus ensures that within an epoch, and a forced recovery only for the log that it has kept.
+func (r *redundancyRecord) isRedundant(status replica.Status, epoch uint32) bool {
+	recorded, _ := r.byShard.Load(status.Shard)
+	return consensus.EpochOf(status.LastTerm) == epoch || recorded == redundantReplica{status.ID, epoch}
+}
+
+func (s *server) handleFence(ctx context.Context, group *clustermap.Group, request Request) (consensus.Position, error) {
+	logEnd, err := s.local.Engine().Fence(ctx, group.Shard, request.Replica, group.Epoch)
+	if status, _ := s.local.FindReplicaStatus(group.Shard); err == nil && status.ID == request.Replica {
+		s.redundancy.recordFence(status, request)
+	}
+	return logEnd, err
+}
+
+// handleDrop deletes a replica that group does not list, or sets it aside if it may have the last copy of a write.
+func (s *server) handleDrop(ctx context.Context, group *clustermap.Group, id topology.ReplicaID) error {
+	if status, _ := s.local.FindReplicaStatus(group.Shard); status.ID == id && !s.redundancy.isRedundant(status, group.Epoch) {
+		if err := s.local.Engine().SetAsideReplica(ctx, group.Shard, id); err != nil {
+			return err
+		}
+	}
+	return s.local.Engine().DropReplica(ctx, group.Shard, id, group.Epoch)
+}

@@ -1,0 +1,40 @@
+package replicaops
+
+import (
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+)
+
+func TestOnlyAProvenPrefixOfTheKeptLogIsRedundant(t *testing.T) {
+	fence := Request{Term: consensus.NewEpochTerm(4, 1), KeptLogEnd: consensus.Position{Index: 9, Term: 3}}
+	for name, test := range map[string]struct {
+		lastIndex             topology.LogIndex
+		lastTerm              topology.Term
+		isFenced, hasLostData bool
+		epoch                 uint32
+		expected              bool
+	}{
+		"ordinary move":         {9, 3, false, false, 0, true},
+		"move in a later epoch": {12, fence.Term, false, false, 4, true},
+		"later epoch than map":  {12, fence.Term, false, false, 0, false},
+		"unreachable":           {9, 3, false, false, 4, false},
+		"equal log":             {9, 3, true, false, 4, true},
+		"shorter log":           {7, 3, true, false, 4, true},
+		"longer log":            {10, 3, true, false, 4, false},
+		"other leader":          {7, 2, true, false, 4, false},
+		"quarantined files":     {7, 3, true, true, 4, false},
+		"another recovery":      {9, 3, true, false, 5, false},
+	} {
+		var record redundancyRecord
+		status := replica.Status{ID: 1, LastIndex: test.lastIndex, LastTerm: test.lastTerm, HasLostData: test.hasLostData}
+		if test.isFenced {
+			record.recordFence(status, fence)
+		}
+		if actual := record.isRedundant(status, test.epoch); actual != test.expected {
+			t.Errorf("%s: isRedundant = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
