@@ -45,7 +45,7 @@ func (d *delivery) isIndivisible() bool {
 
 // deliverNormalizedRows must follow all other successors of the batch. Every Client arrives at the same rows, since a cancellation is final.
 func (d *delivery) deliverNormalizedRows() (refused []RefusedRow, err error) {
-	if d.predecessor != nil {
+	if d.predecessor != nil || d.isCancellation {
 		return nil, nil
 	}
 	indexes := listContinuedRows(*d.deliveries, underNormalizedNames)

@@ -49,6 +49,9 @@ type Config struct {
 	// StopOnFailure ends all later batches with ErrClosed once a batch fails with another error than a RefusedRowsError.
 	// Sending the same batches again then keeps their order.
 	StopOnFailure bool
+	// RequiredClusterID, if set, closes the Client when its URLs name another cluster, as after a restore, instead of following them.
+	// That cluster may lack batches that were acknowledged.
+	RequiredClusterID string
 
 	// OnError, if set, receives the error of each failed attempt and of each batch that
 	// fails for good. It must not block, and may be called from several goroutines at once.
@@ -121,6 +124,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.cluster.ctx = c.ctx
+	c.cluster.stopClient = c.cancelWithCause
 	c.queuedBytes = semaphore.NewWeighted(config.MaxQueuedBytes)
 	for _, file := range spooled {
 		receipt := &Receipt{client: c, done: make(chan struct{}), spoolName: file.name, isInherited: true, err: file.failure}

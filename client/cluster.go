@@ -34,6 +34,7 @@ type cluster struct {
 	stallCheckInterval time.Duration
 
 	ctx        context.Context
+	stopClient func(cause error) // Ends ctx.
 	config     *Config
 	httpClient *http.Client
 	scheme     string

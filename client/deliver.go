@@ -63,6 +63,8 @@ type deliveryPlan struct {
 	aliasedRows []byte
 	// changesShards means that the delivery only cancels its ID, as do its successors; see chooseBucketNames.
 	changesShards bool
+	// isCancellation is set with changesShards by Client.Cancel. No successor then stores a row.
+	isCancellation bool
 	// deliveries collects the deliveries of the batch and its successors.
 	deliveries *[]*delivery
 	// isInherited means that an earlier Client may have sent the batch.

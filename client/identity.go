@@ -21,6 +21,9 @@ import (
 // errUndecidedCluster means that the URLs name several clusters, or too few of them name a new one.
 var errUndecidedCluster = errors.New("the URLs do not agree on a cluster")
 
+// ErrClusterReplaced accompanies ErrClosed after Config.RequiredClusterID has closed the Client.
+var ErrClusterReplaced = errors.New("the cluster has been replaced")
+
 var errForeignAnswer = errors.New("the answer does not name the client's cluster")
 
 const (
@@ -74,6 +77,11 @@ func (c *cluster) updateSession() (any, error) {
 	}
 	selected, isConfirmed, err := c.selectCluster(votes)
 	if err != nil {
+		return nil, err
+	}
+	if required := c.config.RequiredClusterID; required != "" && required != selected.ID {
+		err := fmt.Errorf("%w, because its URLs name the cluster %s, expected %s: %w", ErrClosed, selected.ID, required, ErrClusterReplaced)
+		c.stopClient(err)
 		return nil, err
 	}
 	for _, vote := range votes {

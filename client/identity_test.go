@@ -227,6 +227,18 @@ func TestClientLeavesARunningClusterOnlyForItsRestore(t *testing.T) {
 	}
 }
 
+func TestClientWithARequiredClusterWritesNothingToItsRestore(t *testing.T) {
+	own, next := newNamedCluster("own", ""), newNamedCluster("next", "own")
+	seed := startReusableAddress(t, own)
+	client, ctx := startClient(t, Config{URLs: []string{seed.url}, RequiredClusterID: "own"})
+	requireNoError(t, client.Write(ctx, buildBatch(t, readings{}, 1, 2, 2)))
+	seed.setHandler(next)
+	if err := client.Write(ctx, buildBatch(t, readings{}, 1, 2, 2)); !errors.Is(err, ErrClusterReplaced) {
+		t.Errorf("the write returned %v, expected ErrClusterReplaced", err)
+	}
+	requireReadings(t, &next.engine, readings{})
+}
+
 func TestForeignServerFailsNoBatch(t *testing.T) {
 	for _, isURL := range []bool{false, true} {
 		t.Run(fmt.Sprint("isURL=", isURL), func(t *testing.T) {

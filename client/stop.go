@@ -48,8 +48,13 @@ func (c *Client) completeStop() {
 	}
 	c.mutex.Unlock()
 	if cause != nil {
-		c.enqueueMutex.Lock()
-		defer c.enqueueMutex.Unlock()
-		c.cancel(cause)
+		c.cancelWithCause(cause)
 	}
+}
+
+// cancelWithCause ends all unfinished and later batches with cause.
+func (c *Client) cancelWithCause(cause error) {
+	c.enqueueMutex.Lock()
+	defer c.enqueueMutex.Unlock()
+	c.cancel(cause)
 }

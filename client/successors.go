@@ -158,6 +158,9 @@ func listContinuedRows(deliveries []*delivery, kind succession) (indexes []int) 
 func (d *delivery) planSuccessors() (plans []*deliveryPlan) {
 	for _, kind := range [...]succession{underSameID, underNewID} {
 		indexes := listContinuedRows([]*delivery{d}, kind)
+		if kind == underSameID && d.isCancellation {
+			continue
+		}
 		count := 1
 		if kind == underSameID || d.client.config.SplitLargeBatches {
 			count = pieceCount
@@ -170,7 +173,7 @@ func (d *delivery) planSuccessors() (plans []*deliveryPlan) {
 			}
 			plan := &deliveryPlan{
 				client: d.client, id: d.id, rows: d.rows, fingerprint: d.fingerprint,
-				span: span, predecessor: d, indexes: indexes[:rowCount], isRecorded: kind == underSameID,
+				span: span, predecessor: d, indexes: indexes[:rowCount], isRecorded: kind == underSameID, isCancellation: d.isCancellation,
 			}
 			if kind == underNewID {
 				plan.id, plan.isInherited, plan.changesShards = deriveBatchID(d.id, fmt.Sprint(span.start, span.end)), d.isInherited, d.changesShards

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -95,6 +97,8 @@ func (c *importCommand) Run(ctx context.Context, parsed *kong.Context) (err erro
 		}
 		_ = bar.Set64(min(doneBytes, totalBytes-1)) // Progress is optional.
 	}
+	// After one signal the import waits for its pending batches. A second one ends the process.
+	defer context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt, syscall.SIGTERM) })()
 	summary, err = importer.Run(ctx, config)
 	if err != nil {
 		return err
@@ -159,6 +163,6 @@ func (c *importCommand) connectCluster(ctx context.Context, config *importer.Con
 	if err != nil {
 		return err
 	}
-	config.Client, err = client.New(client.Config{URLs: c.URL, Token: c.Token, TLS: tlsConfig, SplitLargeBatches: true, StopOnFailure: true})
+	config.Client, err = client.New(client.Config{URLs: c.URL, Token: c.Token, TLS: tlsConfig, SplitLargeBatches: true, StopOnFailure: true, RequiredClusterID: cluster.ID})
 	return err
 }

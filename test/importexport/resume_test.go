@@ -215,7 +215,7 @@ func TestKeepAfterAnInterruptionStoresTheLaterOfManyUnorderedRows(t *testing.T) 
 	}
 }
 
-func TestResumedOverwritingNeedsNoReadAccess(t *testing.T) {
+func TestResumedOverwritingWithoutReadAccessReportsNoSuccess(t *testing.T) {
 	f := startFixture(t)
 	arguments := append(prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n"), overwriteFlag)
 	interruptImport(f, 1, arguments...)
@@ -225,7 +225,10 @@ func TestResumedOverwritingNeedsNoReadAccess(t *testing.T) {
 		}
 		return 0
 	})
-	f.requireOutput("Without the role read", append(arguments, "--url", proxyURL)...)
+	f.runCommand("delete", "power", "--end", "2023-11-15T00:00:00Z", "--confirm")
+	f.requireFailure("needs the role read", append(arguments, "--url", proxyURL)...)
+	requirePowerValues(f, "[2.5]")
+	f.runCommand(append(arguments, "--url", proxyURL, "--restart")...)
 	requirePowerValues(f, "[1.5 2.5]")
 }
 

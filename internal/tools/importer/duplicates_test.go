@@ -89,7 +89,7 @@ func TestSpilledDuplicateSearchMatchesModel(t *testing.T) {
 	finder := dryRun.duplicates
 	defer finder.overwritten.discardRecords()
 	finder.partitionLimit, finder.occurrences.bufferLimit, finder.overwritten.bufferLimit = 100, 10_000, 1000
-	if err := dryRun.surveyFiles(t.Context(), true); err != nil {
+	if err := dryRun.surveyFiles(t.Context(), nil); err != nil {
 		t.Fatal(err)
 	}
 	var actual []bool

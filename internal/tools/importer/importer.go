@@ -42,7 +42,7 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	job := newJob(&config, files)
 	defer job.duplicates.overwritten.discardRecords()
 	if config.Client == nil {
-		err = job.surveyFiles(ctx, true)
+		err = job.surveyFiles(ctx, nil)
 	} else {
 		err = job.loadFiles(ctx)
 	}

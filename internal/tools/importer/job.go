@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
+	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
@@ -72,12 +72,13 @@ func (j *job) visitAllBlocks(ctx context.Context, visit func(fileIndex int, b *r
 }
 
 // surveyFiles finds the series, the rejected rows and the duplicates.
-func (j *job) surveyFiles(ctx context.Context, checksMeasurements bool) error {
+// storedFiles has the files that passed the check of their measurement in an earlier run, and would now find their own series.
+func (j *job) surveyFiles(ctx context.Context, storedFiles map[int]bool) error {
 	j.readingCounts = make([]int64, len(j.files))
 	pathBySeries := map[seriesHash]string{}
 	for fileIndex, current := range j.files {
 		var set *seriesSet
-		if checksMeasurements && current.AssumedMeasurement() != "" && (j.Client != nil || len(j.files) > 1) {
+		if !storedFiles[fileIndex] && current.AssumedMeasurement() != "" && (j.Client != nil || len(j.files) > 1) {
 			set = newSeriesSet()
 		}
 		err := j.visitFileBlocks(ctx, fileIndex, func(b *reader.Block) error {
@@ -114,8 +115,10 @@ func (j *job) loadFiles(ctx context.Context) error {
 	if isResumed {
 		fmt.Fprintf(j.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount+len(state.LaterIndexes))
 	}
-	// A resumed import has passed the check of its measurements, and would find its own series.
-	if err := j.surveyFiles(ctx, !isResumed); err != nil {
+	if err := j.cancelUnsettledBlocks(ctx, state); err != nil {
+		return j.explainFailure(err, state)
+	}
+	if err := j.surveyFiles(ctx, state.StoredFiles); err != nil {
 		return err
 	}
 	var stored *omissionFile
@@ -135,43 +138,53 @@ func (j *job) loadFiles(ctx context.Context) error {
 		return err
 	}
 	j.summary.SkippedCounts = state.Skipped
-	_, err = j.uploadFiles(ctx, state, stored, &j.summary.SkippedCounts)
+	_, err = j.uploadFiles(ctx, state, state, stored, &j.summary.SkippedCounts)
 	if err == nil && isResumed {
-		err = j.rewriteAbsentReadings(ctx)
+		err = j.rewriteAbsentReadings(ctx, state)
 	}
 	if err == nil && len(j.refusedRows) > 0 {
-		j.summary.SeriesCount, err = j.countStoredSeries(ctx)
+		err = j.recountStoredRows(ctx)
 	}
 	if err != nil {
-		if err = errors.Join(err, state.save()); state.path == "" {
-			return fmt.Errorf("%w\nsome rows may be stored", err)
-		}
-		command := "the same command"
-		if j.Restart {
-			command += " without --restart"
-		}
-		return fmt.Errorf("%w\nsome rows may be stored; %s resumes the import", err, command)
+		return j.explainFailure(errors.Join(err, state.save()), state)
 	}
 	return state.remove()
 }
 
+// explainFailure adds to err what the import has left behind, and how to continue.
+func (j *job) explainFailure(err error, state *checkpoint) error {
+	command := "the same command"
+	if j.Restart {
+		command += " without --restart"
+	}
+	switch {
+	case errors.Is(err, client.ErrClusterReplaced):
+		return fmt.Errorf("%w\nthe new cluster may lack rows that were stored; the same command imports the files into it", err)
+	case state.path == "":
+		return fmt.Errorf("%w\nsome rows may be stored", err)
+	case len(state.Unsettled) > 0:
+		return fmt.Errorf("%w\nsome rows may be stored, now or later; %s resumes the import, so run it before you correct or delete them", err, command)
+	}
+	return fmt.Errorf("%w\nsome rows may be stored; %s resumes the import", err, command)
+}
+
 // rewriteAbsentReadings ends a resumed import. Neither the checkpoint nor a batch ID shows that a reading of an earlier attempt
 // was deleted since, so it compares all blocks, and writes the absent readings under new batch IDs.
-func (j *job) rewriteAbsentReadings(ctx context.Context) error {
-	state := newCheckpoint()
-	compared, err := j.compareFiles(ctx, state)
+func (j *job) rewriteAbsentReadings(ctx context.Context, state *checkpoint) error {
+	progress := newCheckpoint()
+	compared, err := j.compareFiles(ctx, progress)
 	if compared.output != nil {
 		defer compared.output.file.Close()
 	}
 	if isForbidden(err) && j.OnConflict == OverwriteStored {
-		fmt.Fprintln(j.Log, "Without the role read, readings that were deleted since the interruption stay absent; the same command writes them again.")
-		return nil
+		return fmt.Errorf("every batch has been written, but finding readings that were deleted since the interruption needs the role read; "+
+			"give a token with that role, or --restart to overwrite every reading again: %w", err)
 	}
 	if err != nil {
 		return fmt.Errorf("comparing with the stored values: %w", err)
 	}
 	acceptedCount := j.summary.ReadingCount
-	sentCount, err := j.uploadFiles(ctx, state, compared.output, &SkippedCounts{})
+	sentCount, err := j.uploadFiles(ctx, state, progress, compared.output, &SkippedCounts{})
 	j.summary.RewrittenCount = sentCount - (acceptedCount - j.summary.ReadingCount) // recordRefusal lowers ReadingCount.
 	return err
 }
@@ -195,13 +208,13 @@ func (j *job) checkComparison(compared *comparison, err error) error {
 	return nil
 }
 
-// uploadFiles writes the blocks that state does not count, without the refused rows and the readings in stored, which may be nil.
+// uploadFiles writes the blocks that progress does not count, without the refused rows and the readings in stored, which may be nil.
 // It adds the latter to skipped, and returns the number of readings that it sent.
-func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissionFile, skipped *SkippedCounts) (sentCount int64, err error) {
-	sender := &uploader{config: j.Config, checkpoint: state, savedAt: time.Now(), reportRefusal: j.recordRefusal}
+func (j *job) uploadFiles(ctx context.Context, state, progress *checkpoint, stored *omissionFile, skipped *SkippedCounts) (sentCount int64, err error) {
+	sender := &uploader{config: j.Config, checkpoint: state, progress: progress, reportRefusal: j.recordRefusal}
 	blockIndex := -1
 	err = j.visitAllBlocks(ctx, func(fileIndex int, b *reader.Block) (err error) {
-		if blockIndex++; state.isAcknowledged(blockIndex) {
+		if blockIndex++; progress.isAcknowledged(blockIndex) {
 			return nil
 		}
 		omitted := &omissions{mask: newReadingMask(b)}
@@ -210,17 +223,21 @@ func (j *job) uploadFiles(ctx context.Context, state *checkpoint, stored *omissi
 				return err
 			}
 		}
-		skipped.add(omitted.SkippedCounts)
 		if err := j.duplicates.markOverwritten(fileIndex, b, omitted.mask); err != nil {
 			return err
 		}
+		omitted.OverwrittenCount = omitted.mask.countReadings() - omitted.EqualCount - omitted.KeptCount
+		skipped.add(omitted.SkippedCounts)
 		j.markRefused(fileIndex, b, omitted.mask)
 		removeReadings(b, omitted.mask)
 		for _, fieldCount := range b.FieldCounts {
 			sentCount += int64(fieldCount)
 		}
-		definesSeries := blockIndex < len(j.definesSeries) && j.definesSeries[blockIndex]
-		return sender.sendBlock(ctx, b, &pendingBlock{index: blockIndex, fileIndex: fileIndex, skipped: omitted.SkippedCounts, definesSeries: definesSeries})
+		sent := unsettledBlock{ImportID: progress.ImportID, Index: blockIndex, DefinesSeries: j.definesSeries[blockIndex]}
+		if omitted.mask.countReadings() > 0 {
+			sent.Omitted = omitted.mask
+		}
+		return sender.sendBlock(ctx, b, &pendingBlock{unsettledBlock: sent, fileIndex: fileIndex, skipped: omitted.SkippedCounts})
 	})
 	if err == nil {
 		err = sender.awaitAll(ctx)
@@ -264,10 +281,19 @@ func (j *job) recordRefusal(fileIndex int, refused reader.Findings, readingCount
 	j.recordRejections(fileIndex, refused)
 }
 
-// countStoredSeries reads the files again, to count only the series with a row that the cluster has not refused.
-func (j *job) countStoredSeries(ctx context.Context) (int, error) {
+// recountStoredRows reads the files again after the cluster has refused rows. It counts neither those, nor what a later
+// row overwrites: such a reading is never sent, so it is not stored if the later row is refused.
+func (j *job) recountStoredRows(ctx context.Context) error {
+	j.summary.ReadingCount -= j.summary.OverwrittenCount
 	storedSeries := map[uint32]bool{}
 	err := j.visitAllBlocks(ctx, func(fileIndex int, b *reader.Block) error {
+		overwritten := newReadingMask(b)
+		if err := j.duplicates.markOverwritten(fileIndex, b, overwritten); err != nil {
+			return err
+		}
+		rowCount := len(b.Lines)
+		removeReadings(b, overwritten)
+		j.summary.RowCount -= int64(rowCount - len(b.Lines))
 		for line, current := range b.AllRows() {
 			if j.refusedRows.contains(newPosition(fileIndex, line)) {
 				continue
@@ -278,5 +304,6 @@ func (j *job) countStoredSeries(ctx context.Context) (int, error) {
 		}
 		return nil
 	})
-	return len(storedSeries), err
+	j.summary.SeriesCount = len(storedSeries)
+	return err
 }

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math/bits"
 	"os"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,6 +21,13 @@ func newReadingMask(b *reader.Block) readingMask { return make(readingMask, (b.R
 
 func (m readingMask) add(index int)           { m[index/8] |= 1 << (index % 8) }
 func (m readingMask) contains(index int) bool { return m[index/8]&(1<<(index%8)) != 0 }
+
+func (m readingMask) countReadings() (readingCount int64) {
+	for _, group := range m {
+		readingCount += int64(bits.OnesCount8(group))
+	}
+	return readingCount
+}
 
 // omissions holds the readings of one block that the cluster already has a value for.
 type omissions struct {
@@ -78,7 +85,7 @@ func (f *omissionFile) readBlock(b *reader.Block) (*omissions, error) {
 
 // removeReadings removes the readings in mask, and the rows that have none left.
 func removeReadings(b *reader.Block, mask readingMask) {
-	if !slices.ContainsFunc(mask, func(bits byte) bool { return bits != 0 }) {
+	if mask.countReadings() == 0 {
 		return
 	}
 	original := *b

@@ -29,6 +29,10 @@ type checkpoint struct {
 	LaterIndexes      []int `json:"later_indexes,omitempty"`
 	// Skipped counts the readings of those blocks that were not written.
 	Skipped SkippedCounts `json:"skipped"`
+	// Unsettled holds at most one entry per block. Each is saved before its block is sent.
+	Unsettled []*unsettledBlock `json:"unsettled,omitempty"`
+	// StoredFiles has the indexes of the files of which the import is known to have stored a reading.
+	StoredFiles map[int]bool `json:"stored_files,omitempty"`
 
 	path string // Empty if the import cannot resume.
 }
@@ -38,10 +42,18 @@ func (c *checkpoint) isAcknowledged(blockIndex int) bool {
 	return found || blockIndex < c.AcknowledgedCount
 }
 
+// settleBlock notes that no request for a block can take effect any more.
+func (c *checkpoint) settleBlock(sent *unsettledBlock, fileIndex int, hasStoredRows bool) {
+	c.Unsettled = slices.DeleteFunc(c.Unsettled, func(other *unsettledBlock) bool { return other == sent })
+	if hasStoredRows {
+		c.StoredFiles[fileIndex] = true
+	}
+}
+
 func (c *checkpoint) addAcknowledged(b *pendingBlock) {
 	c.Skipped.add(b.skipped)
-	offset, _ := slices.BinarySearch(c.LaterIndexes, b.index)
-	c.LaterIndexes = slices.Insert(c.LaterIndexes, offset, b.index)
+	offset, _ := slices.BinarySearch(c.LaterIndexes, b.Index)
+	c.LaterIndexes = slices.Insert(c.LaterIndexes, offset, b.Index)
 	for len(c.LaterIndexes) > 0 && c.LaterIndexes[0] == c.AcknowledgedCount {
 		c.LaterIndexes = c.LaterIndexes[1:]
 		c.AcknowledgedCount++
@@ -64,20 +76,15 @@ func identifyImport(config *Config, files []*reader.File) (string, error) {
 	executableHash, err := hashExecutable()
 	// An import that overwrites cannot resume one that has kept stored values.
 	identity := []any{config.ClusterID, config.Options, config.OnConflict == OverwriteStored, executableHash}
-	var paths []string
 	for _, current := range files {
 		if current.IsPipe() {
 			return "", nil
 		}
-		paths = append(paths, current.Path())
-	}
-	for _, path := range paths {
-		info, statErr := os.Stat(path)
-		absolute, pathErr := filepath.Abs(path)
-		if err = errors.Join(err, statErr, pathErr); err != nil {
+		absolute, pathErr := filepath.Abs(current.Path())
+		if err = errors.Join(err, pathErr); err != nil {
 			return "", err
 		}
-		identity = append(identity, absolute, info.Size(), info.ModTime().UnixNano())
+		identity = append(identity, absolute, current.SizeBytes(), current.ModifiedAt().UnixNano())
 	}
 	encoded, err := json.Marshal(identity)
 	return fmt.Sprintf("%x", xxh3.Hash128(encoded).Bytes()), err
@@ -85,7 +92,7 @@ func identifyImport(config *Config, files []*reader.File) (string, error) {
 
 // newCheckpoint returns a checkpoint with a new ImportID and without a path.
 func newCheckpoint() *checkpoint {
-	return &checkpoint{Version: checkpointVersion, ImportID: rand.Text()}
+	return &checkpoint{Version: checkpointVersion, ImportID: rand.Text(), StoredFiles: map[int]bool{}}
 }
 
 // openCheckpoint returns the checkpoint of an interrupted import of the same files, or an unsaved new one.
@@ -97,19 +104,27 @@ func openCheckpoint(config *Config, files []*reader.File) (state *checkpoint, is
 	}
 	state.path = filepath.Join(config.StateDirectory, identity+".json")
 	encoded, err := os.ReadFile(state.path)
-	if errors.Is(err, fs.ErrNotExist) || config.Restart {
+	if errors.Is(err, fs.ErrNotExist) {
 		return state, false, nil
 	}
+	earlier := newCheckpoint()
+	earlier.path = state.path
 	if err == nil {
-		err = json.Unmarshal(encoded, state)
+		err = json.Unmarshal(encoded, earlier)
 	}
-	if err == nil && state.Version != checkpointVersion {
-		err = fmt.Errorf("the version is %d, expected %d", state.Version, checkpointVersion)
+	if err == nil && earlier.Version != checkpointVersion {
+		err = fmt.Errorf("the version is %d, expected %d", earlier.Version, checkpointVersion)
+	}
+	if config.Restart {
+		if err == nil {
+			state.Unsettled, state.StoredFiles = earlier.Unsettled, earlier.StoredFiles
+		}
+		return state, false, nil
 	}
 	if err != nil {
 		return nil, false, fmt.Errorf("%s: %w; give --restart to import from the start", state.path, err)
 	}
-	return state, true, nil
+	return earlier, true, nil
 }
 
 // create saves the checkpoint before the first write.

@@ -35,7 +35,7 @@ func (c *Config) visitStored(ctx context.Context, read readFunction, selector st
 			}
 		}
 		status, hasStatus := errors.AsType[*client.StatusError](failure)
-		if failure == nil || hasStatus && status.StatusCode < http.StatusInternalServerError && status.StatusCode != http.StatusTooManyRequests {
+		if failure == nil || errors.Is(failure, client.ErrClosed) || hasStatus && status.StatusCode < http.StatusInternalServerError && status.StatusCode != http.StatusTooManyRequests {
 			return failure
 		}
 		select {

@@ -25,11 +25,14 @@ func addFindings(f *reader.Findings, path string, other reader.Findings) {
 type SkippedCounts struct {
 	EqualCount int64 `json:"equal_count"`
 	KeptCount  int64 `json:"kept_count"`
+	// OverwrittenCount is the number of other readings that were not written, because a later row overwrites them.
+	OverwrittenCount int64 `json:"overwritten_count"`
 }
 
 func (c *SkippedCounts) add(other SkippedCounts) {
 	c.EqualCount += other.EqualCount
 	c.KeptCount += other.KeptCount
+	c.OverwrittenCount += other.OverwrittenCount
 }
 
 // Summary is the result of an import. After a resumed import it covers all attempts.

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	maxPendingBlocks   = 8
-	checkpointInterval = time.Second
+	maxPendingBlocks = 8
+	// interruptionTimeout is how long an interrupted import waits for all pending blocks. It outlasts a failover.
+	interruptionTimeout = 30 * time.Second
 	// finalWaitTimeout is how long a failed import waits for each further pending block.
 	finalWaitTimeout = 100 * time.Millisecond
 	// definitionTimeout is how long the other rows of a block wait for those that define its series.
@@ -27,9 +28,9 @@ const (
 
 // uploader sends blocks. The client keeps the order of those that overlap, and divides those that are too large.
 type uploader struct {
-	config     *Config
-	checkpoint *checkpoint
-	savedAt    time.Time
+	config *Config
+	// checkpoint is the saved state of the import. progress has the ID and the acknowledged blocks of this pass, and may be the same.
+	checkpoint, progress *checkpoint
 	// reportRefusal receives the rows that the cluster refused.
 	reportRefusal func(fileIndex int, refused reader.Findings, readingCount int64)
 
@@ -38,14 +39,12 @@ type uploader struct {
 }
 
 type pendingBlock struct {
-	index       int
+	unsettledBlock
 	fileIndex   int
 	skipped     SkippedCounts
 	lines       []int64
 	fieldCounts []int32
-	// definesSeries means that the block has the first readings of some series.
-	definesSeries bool
-	batches       []sentBatch // Empty for a block without rows.
+	batches     []sentBatch // Empty for a block without rows.
 }
 
 // sentBatch holds the rows from firstRow on of a pendingBlock.
@@ -61,26 +60,39 @@ func (u *uploader) sendBlock(ctx context.Context, b *reader.Block, sent *pending
 			return err
 		}
 	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	if len(b.Lines) == 0 {
 		u.pending = append(u.pending, sent)
 		return nil
 	}
-	rest := b
-	if sent.definesSeries {
-		if first, others := splitDefinitions(b); len(b.Lines) >= minRowsPerDefinition*len(first.Lines) {
-			if err := u.sendBatch(ctx, first, sent); err != nil {
-				return err
-			}
+	u.checkpoint.Unsettled = append(u.checkpoint.Unsettled, &sent.unsettledBlock)
+	if err := u.checkpoint.save(); err != nil {
+		return err
+	}
+	for index, part := range splitBlock(b, sent.DefinesSeries) {
+		if index > 0 {
 			waitCtx, cancel := context.WithTimeout(ctx, min(definitionTimeout, u.config.Timeout))
 			_ = sent.batches[0].receipt.Wait(waitCtx) // awaitBlock reports the outcome.
 			cancel()
-			rest = others
+		}
+		if err := u.sendBatch(ctx, part, sent); err != nil {
+			return err
 		}
 	}
-	if err = u.sendBatch(ctx, rest, sent); err == nil {
-		u.pending = append(u.pending, sent)
+	u.pending = append(u.pending, sent)
+	return nil
+}
+
+// splitBlock returns the rows of each batch of b. definesSeries means that b has the first readings of some series.
+func splitBlock(b *reader.Block, definesSeries bool) []*reader.Block {
+	if definesSeries {
+		if first, others := splitDefinitions(b); len(b.Lines) >= minRowsPerDefinition*len(first.Lines) {
+			return []*reader.Block{first, others}
+		}
 	}
-	return err
+	return []*reader.Block{b}
 }
 
 // splitDefinitions separates the first row of each source and list of fields from the other rows. The answer to the former
@@ -101,15 +113,20 @@ func splitDefinitions(b *reader.Block) (first, others *reader.Block) {
 	return first, others
 }
 
-// sendBatch adds the rows of b to sent.
-func (u *uploader) sendBatch(ctx context.Context, b *reader.Block, sent *pendingBlock) error {
+// buildBatch fills u.batch with the rows of b, which is a result of splitBlock for sent.
+func (u *uploader) buildBatch(b *reader.Block, sent *unsettledBlock) error {
 	u.batch.Reset()
 	// A resumed import may omit other readings of the block, so the ID includes the content.
-	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", u.checkpoint.ImportID, sent.index, xxh3.Hash(b.Rows))
-	if err := u.batch.AddEncodedRows(b.Rows); err != nil {
+	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", sent.ImportID, sent.Index, xxh3.Hash(b.Rows))
+	return u.batch.AddEncodedRows(b.Rows)
+}
+
+// sendBatch adds the rows of b to sent. An interruption does not end it, so that a block is either pending or unsent.
+func (u *uploader) sendBatch(ctx context.Context, b *reader.Block, sent *pendingBlock) error {
+	if err := u.buildBatch(b, &sent.unsettledBlock); err != nil {
 		return err
 	}
-	receipt, err := u.config.Client.Send(ctx, &u.batch)
+	receipt, err := u.config.Client.Send(context.WithoutCancel(ctx), &u.batch) // The pending blocks are far below the client's queue limit.
 	sent.batches = append(sent.batches, sentBatch{receipt, len(sent.lines)})
 	sent.lines, sent.fieldCounts = append(sent.lines, b.Lines...), append(sent.fieldCounts, b.FieldCounts...)
 	return err
@@ -141,10 +158,11 @@ func (u *uploader) awaitBlock(ctx context.Context, b *pendingBlock) (refused []c
 func (u *uploader) awaitOldest(ctx context.Context) error {
 	oldest := u.pending[0]
 	refusedRows, err := u.awaitBlock(ctx, oldest)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case len(refusedRows) > 0:
+	}
+	u.recordOutcome(oldest, len(refusedRows))
+	if len(refusedRows) > 0 {
 		// The checkpoint omits this block, so a resumed import reports these rows too.
 		var refused reader.Findings
 		var readingCount int64
@@ -153,15 +171,17 @@ func (u *uploader) awaitOldest(ctx context.Context) error {
 			readingCount += int64(oldest.fieldCounts[refusedRow.Index])
 		}
 		u.reportRefusal(oldest.fileIndex, refused, readingCount)
-	default:
-		u.checkpoint.addAcknowledged(oldest)
 	}
 	u.pending = slices.Delete(u.pending, 0, 1)
-	if time.Since(u.savedAt) < checkpointInterval {
-		return nil
+	return nil
+}
+
+// recordOutcome takes a block whose batches are all answered.
+func (u *uploader) recordOutcome(b *pendingBlock, refusedCount int) {
+	u.checkpoint.settleBlock(&b.unsettledBlock, b.fileIndex, refusedCount < len(b.lines))
+	if refusedCount == 0 {
+		u.progress.addAcknowledged(b)
 	}
-	u.savedAt = time.Now()
-	return u.checkpoint.save()
 }
 
 func (u *uploader) awaitAll(ctx context.Context) (err error) {
@@ -171,12 +191,18 @@ func (u *uploader) awaitAll(ctx context.Context) (err error) {
 	return err
 }
 
-// recordFinishedBlocks adds to the checkpoint the blocks that were acknowledged after one that has failed.
+// recordFinishedBlocks ends a failed pass, and adds the blocks that still get an answer to the checkpoint.
+// After an interruption it waits for them, because an abandoned request could take effect at any later time.
 func (u *uploader) recordFinishedBlocks(ctx context.Context) {
+	deadline := time.Now()
+	if ctx.Err() != nil && len(u.pending) > 0 {
+		fmt.Fprintln(u.config.Log, "Waiting for the batches that have been sent; interrupt again to stop at once.")
+		deadline = deadline.Add(min(interruptionTimeout, u.config.Timeout))
+	}
 	for _, b := range u.pending {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalWaitTimeout)
-		if refusedRows, err := u.awaitBlock(ctx, b); err == nil && len(refusedRows) == 0 {
-			u.checkpoint.addAcknowledged(b)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), max(finalWaitTimeout, time.Until(deadline)))
+		if refusedRows, err := u.awaitBlock(ctx, b); err == nil {
+			u.recordOutcome(b, len(refusedRows))
 		}
 		cancel()
 	}

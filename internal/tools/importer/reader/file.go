@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 )
 
 // File is an input with a known layout.
@@ -29,6 +30,9 @@ func (f *File) Path() string { return f.input.path }
 
 // SizeBytes returns the stored size, to which Block.EndOffset refers.
 func (f *File) SizeBytes() int64 { return f.input.sizeBytes }
+
+// ModifiedAt returns the modification time that the file had when it was opened.
+func (f *File) ModifiedAt() time.Time { return f.input.modifiedAt }
 
 // IsPipe reports whether Path cannot give the same content again.
 func (f *File) IsPipe() bool { return f.input.isPipe || f.input.path == "-" }

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -37,6 +38,10 @@ type input struct {
 	file      *os.File
 	sizeBytes int64
 	isPipe    bool
+	// modifiedAt is that of the opened file. isCopy means that file is a temporary copy of it.
+	modifiedAt time.Time
+	isCopy     bool
+	pageHashes sync.Map // By offset; see pageReader.
 	// isGrowing omits a last line that has no line break.
 	isGrowing bool
 	// unterminatedLine is the number of such a line, or 0. readChunks sets it before it yields the last chunk.
@@ -55,7 +60,7 @@ func openInput(path string) (*input, error) {
 	}
 	info, err := in.file.Stat()
 	if err == nil && info.Mode().IsRegular() {
-		in.sizeBytes = info.Size()
+		in.sizeBytes, in.modifiedAt = info.Size(), info.ModTime()
 	} else if err == nil {
 		in.isPipe, err = true, in.replaceWithCopy(in.file)
 	}
@@ -86,7 +91,8 @@ func (in *input) replaceWithCopy(content io.Reader) error {
 	}
 	in.sizeBytes, err = io.Copy(temporary, content)
 	in.file.Close()
-	in.file = temporary
+	in.file, in.isCopy = temporary, true
+	in.pageHashes.Clear()
 	return err
 }
 
@@ -106,14 +112,14 @@ func (in *input) stem() string {
 // stream is the decompressed content of an input.
 type stream struct {
 	io.Reader
-	stored       *io.SectionReader
+	stored       *pageReader
 	isCompressed bool
 	close        func()
 }
 
 func (in *input) openStream() (*stream, error) {
-	s := &stream{stored: io.NewSectionReader(in.file, 0, in.sizeBytes), isCompressed: true, close: func() {}}
-	buffered := bufio.NewReaderSize(s.stored, 256<<10)
+	s := &stream{stored: &pageReader{input: in}, isCompressed: true, close: func() {}}
+	buffered := bufio.NewReader(s.stored)
 	magic, _ := buffered.Peek(10) // A read error recurs on the first Read.
 	var err error
 	switch start := string(magic); {
@@ -179,8 +185,7 @@ func (in *input) readChunks(encodingName string, split splitFunc) iter.Seq2[chun
 					window.unread = text[:end]
 				}
 			}
-			offset, _ := content.stored.Seek(0, io.SeekCurrent) // It cannot fail.
-			next := chunk{text: text[:end:end], firstLine: line, endOffset: offset}
+			next := chunk{text: text[:end:end], firstLine: line, endOffset: content.stored.offset}
 			line += countLines(next.text)
 			window.unread = window.unread[end:]
 			if !yield(next, nil) {

@@ -180,7 +180,7 @@ func recoverParquetPanic(err *error) {
 func openParquet(in *input, options *Options) (_ *File, err error) {
 	defer recoverParquetPanic(&err)
 	source := &parquetSource{input: in}
-	source.file, err = parquet.OpenFile(in.file, in.sizeBytes, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
+	source.file, err = parquet.OpenFile(in, in.sizeBytes, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
 	if err != nil {
 		return nil, err
 	}
