@@ -37,6 +37,8 @@ type Subscription struct {
 	Step time.Duration
 	// MaxGap is that of the Query which reads those buckets. It adds the neighboring buckets that a reading covers.
 	MaxGap time.Duration
+	// EndField is that of the states which are read from those buckets. It adds the buckets from each change until now.
+	EndField string
 }
 
 // ChangeType is the kind of a Change. Later releases may add types.
@@ -145,6 +147,7 @@ type changeReader struct {
 func (r *changeReader) readAnswer(ctx context.Context, nodes *cluster, target *node) error {
 	form := url.Values{"match[]": r.Selectors, "cursor": {r.Cursor}, "follow": {strconv.FormatBool(r.Follow)}, "format": {"compact"}}
 	Bucketing{Step: r.Step}.addTo(form)
+	setUnlessEmpty(form, "end_field", r.EndField)
 	if r.MaxGap != 0 {
 		form.Set("max_gap", formatDuration(r.MaxGap))
 	}

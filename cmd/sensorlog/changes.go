@@ -27,6 +27,7 @@ type changesCommand struct {
 	Offset     string   `help:"Shift of the buckets from the Unix epoch."`
 	TimeZone   string   `help:"IANA time zone of calendar steps (default: UTC)."`
 	MaxGap     string   `help:"With --step, the --max-gap of the queries that read the buckets. Adds the neighboring buckets that a reading covers."`
+	EndField   string   `help:"With --step, the --end-field of the states that are read from the buckets. Adds the buckets from each change until now."`
 	Precision  string   `enum:"ns,us,ms,s" default:"ns" help:"Unit of the timestamps: one of ${enum}."`
 }
 
@@ -112,7 +113,7 @@ func (c *changesCommand) saveCursor() error {
 func (c *changesCommand) printAnswer(ctx context.Context) (err error) {
 	form := url.Values{
 		"match[]": c.Selectors, "cursor": {c.Cursor}, "follow": {strconv.FormatBool(c.Follow)},
-		"step": {c.Step}, "offset": {c.Offset}, "time_zone": {c.TimeZone}, "max_gap": {c.MaxGap}, "precision": {c.Precision},
+		"step": {c.Step}, "offset": {c.Offset}, "time_zone": {c.TimeZone}, "max_gap": {c.MaxGap}, "end_field": {c.EndField}, "precision": {c.Precision},
 	}
 	body, err := c.sendWatchedRequest(ctx, http.MethodPost, "/api/v1/changes", form, 0, newRequestWatch(maxChangesSilence))
 	if err != nil {

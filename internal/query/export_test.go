@@ -63,3 +63,5 @@ func (s *Service) SetSessionLease(lease time.Duration) { s.dispatcher.Executor.S
 func (s *Service) SetMemtableRetention(retention time.Duration) {
 	s.dispatcher.Executor.MemtableRetention = retention
 }
+
+func (s *Subscription) SetSilenceTimeout(timeout time.Duration) { s.silenceTimeout = timeout }

@@ -34,6 +34,8 @@ const (
 	roundRetryTimeout = 3 * time.Second
 	// laggingShardTimeout is how long a shard may be behind the cursor before its entries count as lost.
 	laggingShardTimeout = 3 * time.Second
+	// roundSilenceTimeout ends a round that yields no page. The subscriber's speed paces a round, so its duration says nothing.
+	roundSilenceTimeout = plan.DefaultTimeout
 )
 
 // ErrCursorGone means that the cluster no longer has the history that a cursor of the change feed refers to.
@@ -50,8 +52,12 @@ type Subscription struct {
 	Follows bool
 	// Bucketing, unless zero, replaces readings and deletions with the buckets that they change.
 	Bucketing aggregate.Bucketing
-	// MaxGap, in nanoseconds, adds the buckets whose time-weighted aggregates with that max_gap can change.
+	// MaxGap, in nanoseconds, adds the buckets in which the results of queries with that max_gap can change.
 	MaxGap int64
+	// EndField, unless empty, adds those of states with that end_field, and selects that field too.
+	EndField string
+
+	silenceTimeout time.Duration // Zero means roundSilenceTimeout. Only tests set it.
 }
 
 // A FeedSink receives a page of package changepage, which is valid only during the call. Calls never overlap.
@@ -72,6 +78,9 @@ type feed struct {
 	// seenDirectoryEpoch is the greatest one of the finished rounds.
 	seenDirectoryEpoch sharding.DirectoryEpoch
 
+	// sentFloors are those of the last floor event of this answer.
+	sentFloors segment.Floors
+
 	cursorTime, eventTime time.Time
 	hasUncoveredEvents    bool // An event has followed the last cursor.
 }
@@ -79,10 +88,15 @@ type feed struct {
 // roundResult sums up the reports of a round.
 type roundResult struct {
 	hasReachedEnds, hasBacklog bool
-	floors                     segment.Floors
-	keep                       []string // The selectors that any shard has.
-	directoryEpoch             sharding.DirectoryEpoch
-	shardCount                 int
+	// floors are the least of the shards, and greatestFloors the greatest. Below emptyFloors, no shard has data left.
+	floors, greatestFloors, emptyFloors segment.Floors
+	keep                                []string // The selectors that any shard has.
+	directoryEpoch                      sharding.DirectoryEpoch
+	shardCount                          int
+}
+
+func findLeastFloors(first, second segment.Floors) segment.Floors {
+	return segment.Floors{Readings: min(first.Readings, second.Readings), Rollups: min(first.Rollups, second.Rollups)}
 }
 
 // Changes sends the events that follow the subscription's cursor to sink. If it returns nil, the last one is a cursor.
@@ -91,9 +105,12 @@ func (s *Service) Changes(ctx context.Context, subscription Subscription, sink F
 		return fmt.Errorf("%w: the change feed needs cluster format %d, but the cluster is at format %d; finish the upgrade of all nodes",
 			ErrInvalid, topology.Format6, format.Version())
 	}
-	f := &feed{service: s, Subscription: subscription, sink: sink, ends: map[topology.ShardID]topology.LogIndex{}}
-	if f.buckets, err = newBucketReporter(&subscription, f.sendEvents); err != nil {
+	f := &feed{service: s, Subscription: subscription, sink: sink, ends: map[topology.ShardID]topology.LogIndex{}, sentFloors: segment.NoFloors}
+	if f.buckets, err = newBucketReporter(&subscription, f.sendBuckets); err != nil {
 		return err
+	}
+	if f.EndField != "" {
+		f.Selectors = addEndSelectors(f.Selectors, f.EndField)
 	}
 	if f.cursor, err = parseFeedCursor(subscription.Cursor, subscription.ClusterID); err != nil {
 		return err
@@ -155,18 +172,23 @@ func waitUntil(ctx context.Context, deadline time.Time) error {
 // repeatRound runs one round to its end. Each attempt starts from the positions that the earlier ones have reached.
 func (f *feed) repeatRound(ctx context.Context, isProbe bool) (roundResult, error) {
 	startTime := time.Now()
+	var behindTime time.Time // When a shard was first behind the cursor.
 	var permitted *scope.Scope
-	if f.service.config.Format.Allows(topology.Format7) {
+	isFormat7 := f.service.config.Format.Allows(topology.Format7)
+	if isFormat7 {
 		permitted = scope.FromContext(ctx)
 	}
 	for attempt := 0; ; attempt++ {
 		result, err := f.runRound(ctx, &plan.FeedRound{
 			Positions: slices.Clone(f.cursor.positions), DirectoryEpoch: f.cursor.directoryEpoch,
-			IsProbe: isProbe, ReadsAllShards: isProbe && f.isNew(), PrefersLeaders: attempt > 0, Scope: permitted,
+			IsProbe: isProbe, PrefersLeaders: attempt > 0, Scope: permitted, IncludesExpired: isFormat7 && f.buckets != nil, MaySplitSources: isFormat7,
+			ReadsAllShards: isProbe && f.isNew() || f.seenDirectoryEpoch > f.cursor.directoryEpoch,
 		})
 		isTemporary := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)
 		switch isBehind := errors.Is(err, errShardBehind); {
-		case isBehind && time.Since(startTime) > laggingShardTimeout:
+		case isBehind && behindTime.IsZero():
+			behindTime = time.Now()
+		case isBehind && time.Since(behindTime) > laggingShardTimeout:
 			return result, fmt.Errorf("%w: %w, so it has lost entries; %s", ErrCursorGone, err, restartRemedy)
 		case !isBehind && (!isTemporary || isProbe || time.Since(startTime) > roundRetryTimeout):
 			return result, err
@@ -185,9 +207,9 @@ func (f *feed) runRound(ctx context.Context, round *plan.FeedRound) (roundResult
 		return roundResult{}, err
 	}
 	defer slot.Release()
-	result := roundResult{hasReachedEnds: true, floors: segment.Floors{Readings: math.MaxInt64, Rollups: math.MaxInt64}, directoryEpoch: f.seenDirectoryEpoch}
-	p := &plan.Plan{Request: Request{Selectors: f.Selectors, Range: row.AllTime}, Operation: plan.OperationChanges, Feed: round, AvoidsRelays: true}
-	err := f.service.run(ctx, p, &pages.Decoder{VisitPage: func(page []byte) error { return f.handlePage(page, round, &result) }}, nil)
+	maxFloors := segment.Floors{Readings: math.MaxInt64, Rollups: math.MaxInt64}
+	result := roundResult{hasReachedEnds: true, floors: maxFloors, greatestFloors: segment.NoFloors, emptyFloors: maxFloors, directoryEpoch: f.seenDirectoryEpoch}
+	err := f.visitPages(ctx, round, func(page []byte) error { return f.handlePage(page, round, &result) })
 	if err != nil {
 		return result, err
 	}
@@ -199,21 +221,47 @@ func (f *feed) runRound(ctx context.Context, round *plan.FeedRound) (roundResult
 	if round.IsProbe || result.shardCount == 0 {
 		return result, nil
 	}
-	previous := f.cursor.floors
+	return result, f.sendFloors(ctx, &result)
+}
+
+// visitPages runs the query of a round. The time within visit does not count against roundSilenceTimeout.
+func (f *feed) visitPages(ctx context.Context, round *plan.FeedRound, visit func(page []byte) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := cmp.Or(f.silenceTimeout, roundSilenceTimeout)
+	watchdog := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: the shards have sent nothing for %v", ErrTimeout, timeout)) })
+	defer watchdog.Stop()
+	request := Request{Selectors: f.Selectors, Range: row.AllTime, Timeout: plan.MaxTimeout}
+	return f.service.run(ctx, &plan.Plan{Request: request, Operation: plan.OperationChanges, Feed: round, AvoidsRelays: true}, &pages.Decoder{VisitPage: func(page []byte) error {
+		watchdog.Stop()
+		defer watchdog.Reset(timeout)
+		return visit(page)
+	}}, nil)
+}
+
+// sendFloors ends a round with a floor event if one is due. A shard that lacks the floors, as an added one does at first, does not delay
+// it unless it has held older data. The cursor keeps the least floors, so the event is repeated once that shard has them too.
+func (f *feed) sendFloors(ctx context.Context, result *roundResult) error {
+	previous, floors := f.cursor.floors, result.floors
+	if result.emptyFloors.Raise(result.greatestFloors) == result.emptyFloors {
+		floors = result.greatestFloors
+	}
 	slices.Sort(result.keep)
 	keepHash := hashKeep(result.keep)
-	if result.floors.Raise(previous) != previous || keepHash != f.cursor.keepHash && result.floors != segment.NoFloors {
+	hasRisen := result.floors.Raise(previous) != previous || floors.Raise(previous) != previous && floors != f.sentFloors
+	if hasRisen || keepHash != f.cursor.keepHash && floors != segment.NoFloors {
 		keep, err := f.service.SelectVisibleSelectors(ctx, result.keep, f.Selectors)
 		if err != nil {
-			return result, err
+			return err
 		}
-		f.output.AppendFloors(result.floors.Readings, result.floors.Rollups, keep...)
+		f.output.AppendFloors(floors.Readings, floors.Rollups, keep...)
 		if err := f.sendEvents(f.output.TakePage()); err != nil {
-			return result, err
+			return err
 		}
+		f.sentFloors = floors
 	}
 	f.cursor.floors, f.cursor.keepHash = result.floors, keepHash
-	return result, nil
+	return nil
 }
 
 // handlePage passes on the events of page before it advances the cursor past them.
@@ -250,7 +298,8 @@ func (f *feed) handleReport(encoded []byte, round *plan.FeedRound, result *round
 		return err
 	}
 	shard, position := report.Shard, report.Position
-	switch previous := round.FindPosition(shard); {
+	previous := round.FindPosition(shard)
+	switch {
 	case position.Epoch == plan.RebuiltEpoch:
 		return fmt.Errorf("%w: the rebuild of a lost object may have changed readings of shard %d; %s", ErrCursorGone, shard, restartRemedy)
 	case previous.DeletionIndex > 0 && position.Epoch != previous.Epoch:
@@ -269,7 +318,14 @@ func (f *feed) handleReport(encoded []byte, round *plan.FeedRound, result *round
 	}
 	result.hasReachedEnds = result.hasReachedEnds && position.Index >= f.ends[shard]
 	result.hasBacklog = result.hasBacklog || position.Index < position.DeletionIndex
-	result.floors = segment.Floors{Readings: min(result.floors.Readings, report.Floors.Readings), Rollups: min(result.floors.Rollups, report.Floors.Rollups)}
+	result.floors, result.greatestFloors = findLeastFloors(result.floors, report.Floors), result.greatestFloors.Raise(report.Floors)
+	if times := position.Times; times.Min <= times.Max {
+		result.emptyFloors = findLeastFloors(result.emptyFloors, report.Floors.Raise(segment.Floors{Readings: times.Min, Rollups: times.Min}))
+	}
+	// The subscriber may have received readings below the cursor's floors: under a selector that is gone again, or from a shard without floors.
+	if !round.IsProbe && (position.KeepVersion != previous.KeepVersion || previous.DeletionIndex == 0 && position.HasSeries) {
+		f.cursor.floors = segment.NoFloors
+	}
 	result.directoryEpoch = max(result.directoryEpoch, report.DirectoryEpoch)
 	if round.IsProbe && f.Cursor == CursorSnapshot {
 		position.AdvanceTo(0)
@@ -283,6 +339,14 @@ func (f *feed) handleReport(encoded []byte, round *plan.FeedRound, result *round
 func (f *feed) sendEvents(page []byte) error {
 	f.hasUncoveredEvents, f.eventTime = true, time.Now()
 	return f.sink(page, false)
+}
+
+// sendBuckets adds cursors, since one page of deletions can give buckets for minutes.
+func (f *feed) sendBuckets(page []byte) error {
+	if err := f.sendEvents(page); err != nil || time.Since(f.cursorTime) < cursorInterval {
+		return err
+	}
+	return f.sendCursor()
 }
 
 func (f *feed) sendCursor() error {

@@ -2,8 +2,11 @@ package query
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/api/changepage"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
@@ -23,8 +26,10 @@ const (
 // bucketReporter replaces the readings and deletions of pages with the buckets that they change.
 type bucketReporter struct {
 	locateBucket func(timestamp int64) row.TimeRange
-	maxGap       int64
-	sendPage     func(page []byte) error
+	reach        aggregate.Reach
+	// isEventLog means that the queries have an end_field, so any reading may belong to an event.
+	isEventLog bool
+	sendPage   func(page []byte) error
 
 	decoder changepage.Decoder
 	output  changepage.Encoder
@@ -33,29 +38,41 @@ type bucketReporter struct {
 	listedTimes map[string]row.TimeRange
 	seriesKey   []byte
 	starts      []int64
+	now         int64 // When the current page arrived.
 }
 
 // newBucketReporter returns nil for a subscription without a Bucketing.
 func newBucketReporter(subscription *Subscription, sendPage func(page []byte) error) (r *bucketReporter, err error) {
 	if subscription.Bucketing == (aggregate.Bucketing{}) {
-		if subscription.MaxGap != 0 {
-			err = fmt.Errorf("%w: max_gap applies to the change feed only together with step", ErrInvalid)
+		if subscription.MaxGap != 0 || subscription.EndField != "" {
+			err = fmt.Errorf("%w: max_gap and end_field apply to the change feed only together with step", ErrInvalid)
 		}
 		return nil, err
 	}
-	r = &bucketReporter{maxGap: subscription.MaxGap, sendPage: sendPage, listedTimes: map[string]row.TimeRange{}}
+	maxGap := subscription.MaxGap
+	r = &bucketReporter{reach: aggregate.NewReach(time.Duration(maxGap)), isEventLog: subscription.EndField != "", sendPage: sendPage, listedTimes: map[string]row.TimeRange{}}
 	if r.locateBucket, err = subscription.Bucketing.NewLocator(); err != nil {
 		return nil, err
 	}
-	if r.maxGap < 0 || !r.listBuckets(r.widenByGap(row.TimeRange{}), maxUnclippedBuckets) {
-		return nil, fmt.Errorf("%w: max_gap is %v, expected less than %d steps", ErrInvalid, time.Duration(r.maxGap), maxUnclippedBuckets/2)
+	if maxGap < 0 || r.exceedsBucketCount(row.TimeRange{Min: -maxGap, Max: maxGap}, maxUnclippedBuckets) {
+		return nil, fmt.Errorf("%w: max_gap is %v, expected less than %d steps", ErrInvalid, time.Duration(maxGap), maxUnclippedBuckets/2)
 	}
-	r.starts = r.starts[:0]
 	return r, nil
+}
+
+// addEndSelectors returns selectors together with those of the field endField in the same sources.
+func addEndSelectors(selectors [][]*labels.Matcher, endField string) [][]*labels.Matcher {
+	all := slices.Clone(selectors)
+	for _, matchers := range selectors {
+		tags := slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool { return matcher.Name == row.FieldLabel })
+		all = append(all, append(tags, labels.MustNewMatcher(labels.MatchEqual, row.FieldLabel, endField)))
+	}
+	return all
 }
 
 func (r *bucketReporter) convertPage(page []byte) error {
 	clear(r.listedTimes)
+	r.now = time.Now().UnixNano()
 	if err := r.decoder.VisitEvents(page, r.convertEvent); err != nil {
 		return err
 	}
@@ -69,26 +86,25 @@ func (r *bucketReporter) flushPage() error {
 	return nil
 }
 
-func (r *bucketReporter) convertEvent(event *changepage.Event) error {
-	if event.Type == changepage.EventExpiry { // The rollups remain.
-		return nil
+func (r *bucketReporter) convertEvent(event *changepage.Event) (err error) {
+	switch event.Type {
+	case changepage.EventReadings:
+		err = r.listWrittenBuckets(event)
+	case changepage.EventDeletion:
+		err = r.listDeletedBuckets(event)
+	default: // The rollups remain after an expiry.
 	}
-	if event.Type == changepage.EventReadings {
-		if err := r.listWrittenBuckets(event); err != nil {
-			return err
-		}
-	} else if !r.listBuckets(r.widenByGap(event.Times), maxUnclippedBuckets) && !r.listBuckets(r.widenByGap(event.StoredTimes), maxDeletedBuckets) {
-		r.output.SetSource(event.Key)
-		r.output.AppendDeletion(string(event.Name), event.Times, event.StoredTimes)
+	if err != nil {
+		return err
 	}
 	return r.sendStarts(event)
 }
 
 // sendStarts moves the listed buckets to the output, as changes of the series of event.
 func (r *bucketReporter) sendStarts(event *changepage.Event) error {
-	for starts := range slices.Chunk(r.starts, maxBucketsPerEvent) {
+	if len(r.starts) > 0 {
 		r.output.SetSource(event.Key)
-		r.output.AppendChanged(string(event.Name), starts)
+		r.output.AppendChanged(string(event.Name), r.starts)
 	}
 	if r.starts = r.starts[:0]; len(r.output.Page) >= changepage.TargetBytes {
 		return r.flushPage()
@@ -96,13 +112,32 @@ func (r *bucketReporter) sendStarts(event *changepage.Event) error {
 	return nil
 }
 
-// widenByGap returns the times whose time-weighted values depend on the readings in times.
-// A value holds for up to maxGap, and an interpolation also reaches that far back.
-func (r *bucketReporter) widenByGap(times row.TimeRange) row.TimeRange {
-	if times.Min > times.Max {
-		return times
+// findDependentTimes returns the times whose results depend on the readings within times.
+// An event that is open lasts until now, and the feed does not know whether it was open before the change.
+func (r *bucketReporter) findDependentTimes(times row.TimeRange, isEventEnd bool) row.TimeRange {
+	times = r.reach.WidenTimes(times)
+	if (isEventEnd || r.isEventLog) && times.Min <= times.Max {
+		times.Max = max(times.Max, r.now)
 	}
-	return row.TimeRange{Min: aggregate.AddClamped(times.Min, -r.maxGap), Max: aggregate.AddClamped(times.Max, r.maxGap)}
+	return times
+}
+
+// listDeletedBuckets passes on the deletion itself if the buckets are too many, or if they may be incomplete.
+func (r *bucketReporter) listDeletedBuckets(event *changepage.Event) (err error) {
+	deleted, isComplete := event.Times, true
+	if r.exceedsBucketCount(deleted, maxUnclippedBuckets) {
+		deleted, isComplete = event.StoredTimes, !event.MayExceedStoredTimes || event.StoredTimes == event.Times
+	}
+	if changed := r.findDependentTimes(deleted, false); r.exceedsBucketCount(changed, maxDeletedBuckets) {
+		isComplete = false
+	} else {
+		_, err = r.listBuckets(event, changed)
+	}
+	if !isComplete {
+		r.output.SetSource(event.Key)
+		r.output.AppendDeletion(string(event.Name), event.Times, event.StoredTimes)
+	}
+	return err
 }
 
 func (r *bucketReporter) listWrittenBuckets(event *changepage.Event) error {
@@ -112,20 +147,21 @@ func (r *bucketReporter) listWrittenBuckets(event *changepage.Event) error {
 		previous = segment.NoTime
 	}
 	listed := previous
-	for _, timestamp := range event.Timestamps {
-		for times := r.widenByGap(row.TimeRange{Min: timestamp, Max: timestamp}); !listed.Contains(times.Min) || times.Max > listed.Max; {
-			if listed.Contains(times.Min) {
-				bucket := r.locateBucket(listed.Max + 1)
-				r.starts, listed.Max = append(r.starts, bucket.Min), bucket.Max
-			} else {
-				listed = r.locateBucket(times.Min)
-				r.starts = append(r.starts, listed.Min)
-			}
+	for index, timestamp := range event.Timestamps {
+		times := r.findDependentTimes(row.TimeRange{Min: timestamp, Max: timestamp}, aggregate.IsEventEnd(timestamp, event.Values[index]))
+		if listed.Contains(times.Min) && times.Max <= listed.Max {
+			continue
 		}
-		if len(r.starts) >= maxBucketsPerEvent {
-			if err := r.sendStarts(event); err != nil {
+		unlisted := [2]row.TimeRange{segment.Intersect(times, segment.Before(listed.Min)), segment.Intersect(times, segment.After(listed.Max))}
+		if times.Max < listed.Min || times.Min > listed.Max { // A new run begins.
+			listed, unlisted = segment.NoTime, [2]row.TimeRange{times, segment.NoTime}
+		}
+		for _, part := range unlisted {
+			covered, err := r.listBuckets(event, part)
+			if err != nil {
 				return err
 			}
+			listed = segment.Union(listed, covered)
 		}
 	}
 	if listed != previous {
@@ -134,19 +170,38 @@ func (r *bucketReporter) listWrittenBuckets(event *changepage.Event) error {
 	return nil
 }
 
-// listBuckets stores the buckets that times overlaps, and reports whether there are at most maxCount. Otherwise it stores none.
-func (r *bucketReporter) listBuckets(times row.TimeRange, maxCount int) bool {
-	for timestamp := times.Min; timestamp <= times.Max; {
-		if len(r.starts) == maxCount {
-			r.starts = r.starts[:0]
-			return false
+// listBuckets adds the buckets that times overlaps, as changes of the series of event. It returns the time that they cover.
+func (r *bucketReporter) listBuckets(event *changepage.Event, times row.TimeRange) (covered row.TimeRange, err error) {
+	covered = segment.NoTime
+	for bucket := range r.iterateBuckets(times) {
+		r.starts, covered = append(r.starts, bucket.Min), segment.Union(covered, bucket)
+		if len(r.starts) == maxBucketsPerEvent {
+			if err = r.sendStarts(event); err != nil {
+				break
+			}
 		}
-		bucket := r.locateBucket(timestamp)
-		r.starts = append(r.starts, bucket.Min)
-		if bucket.Max >= times.Max {
-			break
-		}
-		timestamp = bucket.Max + 1
 	}
-	return true
+	return covered, err
+}
+
+func (r *bucketReporter) exceedsBucketCount(times row.TimeRange, maxCount int) bool {
+	for range r.iterateBuckets(times) {
+		if maxCount--; maxCount < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// iterateBuckets yields the buckets that times overlaps.
+func (r *bucketReporter) iterateBuckets(times row.TimeRange) iter.Seq[row.TimeRange] {
+	return func(yield func(row.TimeRange) bool) {
+		for timestamp := times.Min; timestamp <= times.Max; {
+			bucket := r.locateBucket(timestamp)
+			if !yield(bucket) || bucket.Max >= times.Max {
+				return
+			}
+			timestamp = bucket.Max + 1
+		}
+	}
 }

@@ -317,8 +317,12 @@ func TestFeedListsTheBucketsWithinMaxGap(t *testing.T) {
 	subscriber := newFeedCopy(t, query.CursorNow, "power")
 	subscriber.Bucketing, subscriber.MaxGap = aggregate.Bucketing{Step: feedDay}, 10*minute
 	subscriber.requireEvents(t, cluster.Services[0])
-	writeFeedValue(cluster, "t1", "power", 1000*feedDay-11*minute, 1)
+	writeFeedValue(cluster, "t1", "power", 1000*feedDay-21*minute, 1)
 	subscriber.requireEvents(t, cluster.Services[0], "t1/power day 999")
+	writeFeedValue(cluster, "t1", "power", 1000*feedDay-19*minute, 1) // As a condition, it reaches twice as far.
+	subscriber.requireEvents(t, cluster.Services[0], "t1/power day 999", "t1/power day 1000")
+	writeFeedValue(cluster, "t1", "power", 1000*feedDay+11*minute, 1)
+	subscriber.requireEvents(t, cluster.Services[0], "t1/power day 1000")
 	writeFeedValue(cluster, "t1", "power", 1000*feedDay-20*minute, 1)
 	writeFeedValue(cluster, "t1", "power", 1000*feedDay-5*minute, 1)
 	writeFeedValue(cluster, "t1", "power", 990*feedDay+5*minute, 1)

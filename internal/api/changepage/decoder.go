@@ -34,6 +34,8 @@ type Event struct {
 	Values     []row.Value
 	// Times is the range of an EventDeletion. StoredTimes is the part of it in which the shard has held data, and may be empty.
 	Times, StoredTimes row.TimeRange
+	// MayExceedStoredTimes means that the deletion may have removed readings outside StoredTimes, of which the shard has no trace left.
+	MayExceedStoredTimes bool
 	// ReadingsFloor holds for every series, and OtherReadingsFloor for those that match none of the selectors Keep.
 	// An EventExpiry has only the ReadingsFloor of its series.
 	ReadingsFloor, RollupsFloor, OtherReadingsFloor int64
@@ -115,6 +117,7 @@ func (d *Decoder) decodeRecord(recordType RecordType, decoder *wire.Decoder) (is
 		}
 		event.Times = row.TimeRange{Min: event.Timestamps[0], Max: event.Timestamps[1]}
 		event.StoredTimes = row.TimeRange{Min: event.Timestamps[2], Max: event.Timestamps[3]}
+		event.MayExceedStoredTimes = decoder.Len() > 0 && decoder.Byte() != 0
 	case recordExpiry:
 		if d.decodeTimestamps(EventExpiry, decoder); len(event.Timestamps) != 1 {
 			decoder.Fail()

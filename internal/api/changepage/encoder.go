@@ -117,8 +117,18 @@ func (e *Encoder) AppendReadings(name string, timestamps []int64, getValue func(
 
 // AppendDeletion appends the deletion of times from one series. stored contains every timestamp that its shard has held.
 func (e *Encoder) AppendDeletion(name string, times, stored row.TimeRange) {
-	e.payload = e.beginPayload(name, []int64{times.Min, times.Max, max(times.Min, stored.Min), min(times.Max, stored.Max)})
+	e.payload = e.beginDeletion(name, times, stored)
 	e.appendSeriesRecord(recordDeletion, e.payload)
+}
+
+// AppendPurgedDeletion is AppendDeletion for a stored that may lack timestamps of the deleted readings; see Event.MayExceedStoredTimes.
+func (e *Encoder) AppendPurgedDeletion(name string, times, stored row.TimeRange) {
+	e.payload = wire.AppendBool(e.beginDeletion(name, times, stored), true)
+	e.appendSeriesRecord(recordDeletion, e.payload)
+}
+
+func (e *Encoder) beginDeletion(name string, times, stored row.TimeRange) []byte {
+	return e.beginPayload(name, []int64{times.Min, times.Max, max(times.Min, stored.Min), min(times.Max, stored.Max)})
 }
 
 // AppendExpiry appends the readings floor of one series.

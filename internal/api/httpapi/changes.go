@@ -18,7 +18,7 @@ const (
 )
 
 var (
-	changesParameters    = []string{"match[]", "cursor", "follow", "step", "offset", "time_zone", "max_gap", "format", "precision"}
+	changesParameters    = []string{"match[]", "cursor", "follow", "step", "offset", "time_zone", "max_gap", "end_field", "format", "precision"}
 	booleanChoices       = map[string]bool{"": false, "false": false, "true": true}
 	changesTypesByFormat = map[string]string{
 		"": format.ChangesContentType, "json": format.ChangesContentType, "arrow": format.ArrowContentType, format.CompactName: changepage.ContentType,
@@ -99,7 +99,7 @@ func (h *changesHandler) parseSubscription(answer *changesAnswer, ticket *query.
 	subscription := query.Subscription{
 		Selectors: parameters.parseRequest().Selectors, Cursor: parameters.get("cursor"), ClusterID: h.clusterID,
 		Follows: parseChoice(parameters, "follow", booleanChoices, "true or false"), Bucketing: parameters.parseBucketing(),
-		MaxGap: int64(parameters.parseDuration("max_gap")),
+		MaxGap: int64(parameters.parseDuration("max_gap")), EndField: parameters.get("end_field"),
 	}
 	answer.isEndless = subscription.Follows
 	precision := parameters.parsePrecision()

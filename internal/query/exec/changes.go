@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,15 +11,17 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/layers"
 )
 
 const (
-	// maxRoundCost ends a shard's part of a round after about that many readings, at the next entry or source. The other
+	// maxRoundCost ends a shard's part of a round after about that many readings, at the next entry or chunk. The other
 	// shards then get their turn, and a slow subscriber holds no snapshot for long.
 	maxRoundCost = 128 << 10
 	// layerCost is that of opening a segment or a memtable.
@@ -28,6 +31,8 @@ const (
 	// maxChunkReadings bounds one record, which keeps a page of the longest strings below changepage.MaxBytes.
 	maxChunkReadings, maxChunkStrings = 4096, 16
 )
+
+var errRoundSpent = errors.New("the shard has reached maxRoundCost")
 
 // changeSender sends the events of one shard at a time, for OperationChanges.
 type changeSender struct {
@@ -72,7 +77,9 @@ func (s *changeSender) sendChanges(task *shardTask) (err error) {
 		s.position.AdvanceTo(end)
 		err = s.loadSelections()
 	} else if previous < end {
-		err = s.snapshot.VisitDeletions(previous, end, s.sendDeletion)
+		err = s.snapshot.VisitDeletions(previous, end, func(tombstone *segment.Tombstone, deleted keep.Series, isDropped bool) error {
+			return s.sendDeletion(tombstone, deleted, isDropped, previous)
+		})
 		if err == nil && s.hasNewKeep {
 			err = s.snapshot.VisitKeptFloors(s.sendExpiry)
 		}
@@ -127,10 +134,20 @@ func (s *changeSender) sendExpiry(key []byte, name string, floor int64) error {
 	return s.finishRecord(len(s.plan.Selectors))
 }
 
-func (s *changeSender) sendDeletion(key []byte, name string, times row.TimeRange, isDropped bool) error {
-	if s.selectsSeries(key, name) {
-		s.output.SetSource(key)
-		s.output.AppendDeletion(name, times, s.position.Times)
+// sendDeletion serves a subscriber that has the deletions through the log index previous.
+func (s *changeSender) sendDeletion(tombstone *segment.Tombstone, deleted keep.Series, isDropped bool, previous topology.LogIndex) error {
+	if name := deleted.FieldName; s.selectsSeries(deleted.SourceKey, name) {
+		s.output.SetSource(deleted.SourceKey)
+		switch {
+		case tombstone.IsExpiry:
+			s.output.AppendExpiry(name, tombstone.Times.Max+1)
+		// The subscriber may have seen entries after its position, in a query or an interrupted answer.
+		// Once the tombstone is flushed, files may have lost their timestamps too.
+		case previous+1 < tombstone.Index && tombstone.Index <= s.snapshot.DurableIndex():
+			s.output.AppendPurgedDeletion(name, tombstone.Times, s.position.Times)
+		default:
+			s.output.AppendDeletion(name, tombstone.Times, s.position.Times)
+		}
 		// A selector that was added meanwhile makes the floor event spare what the series had lost before its drop.
 		if isDropped && s.hasNewKeep {
 			s.output.AppendExpiry(name, s.snapshot.Floors().Readings)
@@ -163,6 +180,7 @@ func (s *changeSender) sendNextLayer(retained []store.MemtableReference) error {
 	case err != nil:
 		return err
 	case entries != nil:
+		entries.IncludesExpired = s.plan.Feed.IncludesExpired
 		return s.sendEntries(entries)
 	}
 	return s.sendSegment()
@@ -229,25 +247,57 @@ func (s *changeSender) sendSegment() error {
 		return err
 	}
 	// Another replica, or this one before a merge, may have sent the first sources from a segment with another end.
-	if s.position.NextSource > 0 {
+	if s.position.PartialIndex > s.position.Index {
 		last = min(last, s.position.PartialIndex)
 	}
 	first, _ := s.selected.findSource(s.position.NextSource)
 	for offset, source := range s.selected.sources[first:] {
 		if offset > 0 && s.spent >= maxRoundCost {
-			s.position.PartialIndex, s.position.NextSource = last, source.Source
+			s.position.PartialIndex, s.position.NextSource, s.position.IsWithinSource = last, source.Source, false
 			return nil
 		}
-		s.output.SetSource(s.catalog.SourceKey(source.Source))
-		err := s.reader.ReadSegment(rank, source.Selection, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
-			return s.sendColumn(s.catalog.FieldName(source.Source, field), timestamps, values)
-		})
+		err := s.sendSource(rank, source.Selection)
+		if errors.Is(err, errRoundSpent) {
+			s.position.PartialIndex = last
+			return nil
+		}
 		if err = cmp.Or(err, s.finishRecord(seriesCost)); err != nil {
 			return err
 		}
 	}
 	s.position.AdvanceTo(last)
 	return s.finishRecord(layerCost)
+}
+
+// sendSource sends the readings of one source in a segment that follow the position. If it stops within the source,
+// it moves the position there and returns errRoundSpent. It always sends maxRoundCost of them first, so a small source stays whole.
+func (s *changeSender) sendSource(rank int, selection catalog.Selection) error {
+	round, position, spentBefore := s.plan.Feed, &s.position, s.spent
+	s.output.SetSource(s.catalog.SourceKey(selection.Source))
+	sendFields := func(fields []row.FieldIndex, times row.TimeRange) error {
+		if len(fields) == 0 {
+			return nil
+		}
+		part := catalog.Selection{Source: selection.Source, Fields: fields}
+		return s.reader.ReadSegment(rank, part, times, round.IncludesExpired, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
+			if round.MaySplitSources && s.spent-spentBefore >= maxRoundCost {
+				position.NextSource, position.IsWithinSource, position.NextField, position.NextTimestamp = selection.Source, true, field, timestamps[0]
+				return errRoundSpent
+			}
+			return s.sendColumn(s.catalog.FieldName(selection.Source, field), timestamps, values)
+		})
+	}
+	remaining := selection.Fields
+	if position.IsWithinSource && position.NextSource == selection.Source {
+		index, isSelected := slices.BinarySearch(remaining, position.NextField)
+		if remaining = remaining[index:]; isSelected {
+			if err := sendFields(remaining[:1], segment.From(position.NextTimestamp)); err != nil {
+				return err
+			}
+			remaining = remaining[1:]
+		}
+	}
+	return sendFields(remaining, row.AllTime)
 }
 
 func (s *changeSender) sendColumn(name string, timestamps []int64, values *codec.Column) error {

@@ -54,6 +54,7 @@ type Transport interface {
 // Router selects the shards of a query. *directory.Router implements it.
 type Router interface {
 	Layout() sharding.Layout
+	DirectoryEpoch() sharding.DirectoryEpoch
 	PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (directory.ReadPlan, error)
 	PlanAllShards() directory.ReadPlan
 	DiscardCondition(failed directory.Condition)

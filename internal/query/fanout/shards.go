@@ -74,6 +74,9 @@ func (d *Dispatcher) planRead(ctx context.Context, p *plan.Plan, selectors [][]*
 		}()
 		if visited, err = d.Config.Router.PlanRead(selectors, isLinearizable); err != nil {
 			err = fmt.Errorf("%w: %w", plan.ErrUnavailable, err)
+		} else if p.Feed != nil && d.Config.Router.DirectoryEpoch() > p.Feed.DirectoryEpoch {
+			// A rebuild forgets the shards of deleted series, whose readings the subscriber may have received after its cursor.
+			visited = d.Config.Router.PlanAllShards()
 		} else if p.Feed != nil {
 			visited.Shards = p.Feed.AddShards(visited.Shards)
 		}

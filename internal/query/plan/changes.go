@@ -31,6 +31,11 @@ type FeedPosition struct {
 	// Of the sources below NextSource, it has the readings through PartialIndex.
 	DeletionIndex, Index, PartialIndex topology.LogIndex
 	NextSource                         row.SourceID
+	// IsWithinSource extends that to the fields of NextSource below NextField, and to the readings of that field before NextTimestamp.
+	// It needs topology.Format7.
+	IsWithinSource bool
+	NextField      row.FieldIndex
+	NextTimestamp  int64
 	// HasSeries means that the shard has had a selected series, so it is read even if the directory no longer lists it.
 	HasSeries bool
 	// Times contains every timestamp that the shard has held at a DeletionIndex of the subscriber. It bounds the buckets that a deletion changes.
@@ -42,7 +47,11 @@ type FeedPosition struct {
 // AdvanceTo records that the subscriber has all readings through index.
 func (p *FeedPosition) AdvanceTo(index topology.LogIndex) {
 	p.Index, p.PartialIndex, p.NextSource = index, index, 0
+	p.IsWithinSource, p.NextField, p.NextTimestamp = false, 0, 0
 }
+
+// withinSourceFlag marks the encoded NextSource of a position that IsWithinSource.
+const withinSourceFlag = 1 << 32
 
 // timesShift rounds FeedPosition.Times outward to about 20 hours, which keeps a cursor short.
 const timesShift = 46
@@ -58,7 +67,12 @@ func (p *FeedPosition) Append(dst []byte, previous *FeedPosition) []byte {
 	}
 	dst = wire.AppendUvarints(dst, uint64(p.Epoch)<<2|flags, uint64(p.DeletionIndex))
 	if p.Index < p.DeletionIndex {
-		dst = wire.AppendUvarints(dst, uint64(p.Index), uint64(p.PartialIndex-p.Index), uint64(p.NextSource))
+		dst = wire.AppendUvarints(dst, uint64(p.Index), uint64(p.PartialIndex-p.Index))
+		if p.IsWithinSource {
+			dst = wire.AppendUvarints(dst, uint64(p.NextSource)|withinSourceFlag, uint64(p.NextField), uint64(p.NextTimestamp))
+		} else {
+			dst = binary.AppendUvarint(dst, uint64(p.NextSource))
+		}
 	}
 	dst = binary.AppendVarint(dst, int64(p.KeepVersion-previous.KeepVersion))
 	dst = binary.AppendVarint(dst, p.Times.Min>>timesShift-previous.Times.Min>>timesShift)
@@ -72,7 +86,11 @@ func DecodeFeedPosition(decoder *wire.Decoder, previous *FeedPosition) FeedPosit
 	p.AdvanceTo(p.DeletionIndex)
 	if flags&2 != 0 {
 		p.Index = topology.LogIndex(decoder.Uvarint())
-		p.PartialIndex, p.NextSource = p.Index+topology.LogIndex(decoder.Uvarint()), row.SourceID(decoder.Uvarint())
+		p.PartialIndex = p.Index + topology.LogIndex(decoder.Uvarint())
+		source := decoder.Uvarint()
+		if p.NextSource, p.IsWithinSource = row.SourceID(source), source&withinSourceFlag != 0; p.IsWithinSource {
+			p.NextField, p.NextTimestamp = row.FieldIndex(decoder.Uvarint()), int64(decoder.Uvarint())
+		}
 	}
 	p.KeepVersion = previous.KeepVersion + uint64(decoder.Varint())
 	p.Times.Min = (previous.Times.Min>>timesShift + decoder.Varint()) << timesShift
@@ -90,6 +108,9 @@ type FeedRound struct {
 	IsProbe bool
 	// Scope, unless nil, limits FeedPosition.Times to the sources that have a series in it. It needs topology.Format7.
 	Scope *scope.Scope
+	// IncludesExpired also sends the readings of which retention has left only the rollups, since they have changed buckets.
+	// MaySplitSources allows positions with IsWithinSource. Both need topology.Format7.
+	IncludesExpired, MaySplitSources bool
 	// DirectoryEpoch holds back the readings of a shard in a later one. A rebuild of the directory can move a deleted
 	// turbine to another shard, and its new readings must follow that deletion.
 	DirectoryEpoch sharding.DirectoryEpoch
@@ -123,6 +144,8 @@ func (r *FeedRound) AddShards(planned []topology.ShardID) []topology.ShardID {
 const (
 	feedProbeFlag = 1 << iota
 	feedScopedFlag
+	feedExpiredFlag
+	feedSplitFlag
 )
 
 func appendFeedRound(dst []byte, round *FeedRound, shards []topology.ShardID) []byte {
@@ -132,6 +155,12 @@ func appendFeedRound(dst []byte, round *FeedRound, shards []topology.ShardID) []
 	}
 	if round.Scope != nil {
 		flags |= feedScopedFlag
+	}
+	if round.IncludesExpired {
+		flags |= feedExpiredFlag
+	}
+	if round.MaySplitSources {
+		flags |= feedSplitFlag
 	}
 	dst = wire.AppendUvarints(append(dst, flags), uint64(round.DirectoryEpoch))
 	if round.Scope != nil {
@@ -147,6 +176,7 @@ func appendFeedRound(dst []byte, round *FeedRound, shards []topology.ShardID) []
 func decodeFeedRound(decoder *wire.Decoder, shards []topology.ShardID) *FeedRound {
 	flags := decoder.Byte()
 	round := &FeedRound{IsProbe: flags&feedProbeFlag != 0, DirectoryEpoch: sharding.DirectoryEpoch(decoder.Uvarint())}
+	round.IncludesExpired, round.MaySplitSources = flags&feedExpiredFlag != 0, flags&feedSplitFlag != 0
 	if flags&feedScopedFlag != 0 {
 		var err error
 		if round.Scope, err = scope.Decode(string(decoder.Bytes())); err != nil {

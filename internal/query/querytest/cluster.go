@@ -176,6 +176,11 @@ func (c *Cluster) Write(key []byte, timestamp int64, fields ...row.NamedField) {
 // WriteToShard is Write for a source that a directory in the given epoch has assigned.
 func (c *Cluster) WriteToShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, key []byte, timestamp int64, fields ...row.NamedField) {
 	command := row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true, Epoch: sharding.JoinEpochs(epoch, 0)}), key, timestamp, fields...)
+	c.ApplyToShard(shard, command)
+}
+
+// ApplyToShard applies a command to one shard.
+func (c *Cluster) ApplyToShard(shard topology.ShardID, command []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.index++

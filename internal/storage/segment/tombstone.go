@@ -34,6 +34,8 @@ type Tombstone struct {
 	Dropped series.Set
 	// HasRanges selects the encoding of cluster format 2. Otherwise Dropped is empty, and Series has only defined IDs.
 	HasRanges bool
+	// IsExpiry means that nobody has asked for the deletion: it hides only readings that had expired. It needs topology.Format7.
+	IsExpiry bool
 }
 
 // SizeBytes returns the memory of the tombstone.
@@ -63,6 +65,9 @@ func (t *Tombstone) HasSource(source row.SourceID) bool {
 
 func appendTombstones(dst []byte, tombstones []*Tombstone) []byte {
 	for _, tombstone := range tombstones {
+		if tombstone.IsExpiry {
+			dst = append(dst, 0) // No entry has this log index.
+		}
 		dst = AppendTimeRange(binary.AppendUvarint(dst, uint64(tombstone.Index)), tombstone.Times)
 		dst = binary.AppendVarint(dst, tombstone.Floor)
 		if tombstone.HasRanges {
@@ -120,7 +125,11 @@ func EncodeTombstones(tombstones []*Tombstone) []byte { return appendTombstones(
 func DecodeTombstones(encoded []byte) (tombstones []*Tombstone, err error) {
 	parser := NewParser(encoded)
 	for parser.remaining() > 0 {
-		tombstone := &Tombstone{Index: parser.LogIndex(), Times: parser.TimeRange(), Floor: parser.Varint()}
+		tombstone := &Tombstone{Index: parser.LogIndex()}
+		if tombstone.Index == 0 {
+			tombstone.IsExpiry, tombstone.Index = true, parser.LogIndex()
+		}
+		tombstone.Times, tombstone.Floor = parser.TimeRange(), parser.Varint()
 		var id series.ID
 		count := parser.Count()
 		for range count {

@@ -34,21 +34,12 @@ func (s *Snapshot) listTombstones(after topology.LogIndex) (tombstones []memtabl
 	return slices.CompactFunc(tombstones, func(left, right memtable.Tombstone) bool { return left.Index == right.Index }), err
 }
 
-// A DeletionVisitor receives one series of a deletion. key and name are valid only during the call.
+// A DeletionVisitor receives one series of a deletion, with the ID that it had then. Its names are valid only during the call.
 // isDropped means that this deletion or a later one has left the series with nothing.
-type DeletionVisitor func(key []byte, name string, times row.TimeRange, isDropped bool) error
+type DeletionVisitor func(tombstone *segment.Tombstone, deleted keep.Series, isDropped bool) error
 
 // VisitDeletions visits each series of each deletion whose log index is in (after, through], dropped series included.
 func (s *Snapshot) VisitDeletions(after, through topology.LogIndex, visit DeletionVisitor) error {
-	return s.visitDeletedSeries(after, through, func(_ topology.LogIndex, deleted keep.Series, times row.TimeRange, isDropped bool) error {
-		return visit(deleted.SourceKey, deleted.FieldName, times, isDropped)
-	})
-}
-
-// deletedSeriesVisitor is a DeletionVisitor that also receives the deletion's log index, and the ID that the series had then.
-type deletedSeriesVisitor func(logIndex topology.LogIndex, deleted keep.Series, times row.TimeRange, isDropped bool) error
-
-func (s *Snapshot) visitDeletedSeries(after, through topology.LogIndex, visit deletedSeriesVisitor) error {
 	tombstones, err := s.listTombstones(after)
 	var unnamed []*segment.Tombstone // Their series are those that the catalog has dropped.
 	for rank, tombstone := range tombstones {
@@ -59,7 +50,7 @@ func (s *Snapshot) visitDeletedSeries(after, through topology.LogIndex, visit de
 		names.VisitSet(tombstone.Series, func(selection catalog.Selection) bool {
 			for index := 0; index < len(selection.Fields) && err == nil; index++ {
 				field := selection.Fields[index]
-				err = visit(tombstone.Index, keep.NameSeries(names, selection.Source, field), tombstone.Times, tombstone.Dropped.Contains(selection.Source, field))
+				err = visit(tombstone.Tombstone, keep.NameSeries(names, selection.Source, field), tombstone.Dropped.Contains(selection.Source, field))
 			}
 			return err == nil
 		})
@@ -71,7 +62,7 @@ func (s *Snapshot) visitDeletedSeries(after, through topology.LogIndex, visit de
 			laterDrops = laterDrops.Union(later.Dropped)
 		}
 		if dropped := tombstone.Series.Subtract(tombstone.Series.Subtract(laterDrops)); len(dropped) > 0 {
-			unnamed = append(unnamed, &segment.Tombstone{Index: tombstone.Index, Series: dropped, Times: tombstone.Times})
+			unnamed = append(unnamed, &segment.Tombstone{Index: tombstone.Index, Series: dropped, Times: tombstone.Times, IsExpiry: tombstone.IsExpiry})
 		}
 	}
 	if err != nil || len(unnamed) == 0 {
@@ -81,11 +72,11 @@ func (s *Snapshot) visitDeletedSeries(after, through topology.LogIndex, visit de
 }
 
 // visitDroppedSeries names the series of tombstones from the definitions in the segments.
-func (s *Snapshot) visitDroppedSeries(tombstones []*segment.Tombstone, visit deletedSeriesVisitor) error {
+func (s *Snapshot) visitDroppedSeries(tombstones []*segment.Tombstone, visit DeletionVisitor) error {
 	finder := catalog.NameFinder{Visit: func(id series.ID, key, name []byte) error {
 		for _, tombstone := range tombstones {
 			if tombstone.HasSeries(id.Source(), id.Field()) {
-				if err := visit(tombstone.Index, keep.Series{ID: id, SourceKey: key, FieldName: string(name)}, tombstone.Times, true); err != nil {
+				if err := visit(tombstone, keep.Series{ID: id, SourceKey: key, FieldName: string(name)}, true); err != nil {
 					return err
 				}
 			}
@@ -167,6 +158,8 @@ func (m MemtableReference) MeasureFlushedBytes() int64 {
 type EntryReader struct {
 	// Last is the last log index that the reader covers.
 	Last topology.LogIndex
+	// IncludesExpired adds the readings of which retention has left only the rollups. The caller may set it.
+	IncludesExpired bool
 
 	after      topology.LogIndex
 	entries    memtable.Entries
@@ -211,6 +204,9 @@ func (s *Snapshot) findEntries(index topology.LogIndex, retained []MemtableRefer
 func (r *EntryReader) IterateRows() iter.Seq2[topology.LogIndex, row.Row] {
 	return func(yield func(topology.LogIndex, row.Row) bool) {
 		floor := r.snapshot.findLeastReadingsFloor()
+		if r.IncludesExpired {
+			floor = r.snapshot.floors.Rollups
+		}
 		for index, encoded := range r.entries.IterateRows(r.after) {
 			if index > r.Last || encoded.Timestamp() >= floor && !yield(index, encoded) {
 				return
@@ -228,7 +224,7 @@ func (r *EntryReader) MayHideValues(index topology.LogIndex, encoded row.Row) bo
 
 // HidesValue reports whether retention or a later deletion has removed a field's value in the row at index.
 func (r *EntryReader) HidesValue(index topology.LogIndex, encoded row.Row, field row.FieldIndex) bool {
-	return !r.snapshot.isRetained(encoded.Source(), field, encoded.Timestamp()) || slices.ContainsFunc(r.tombstones, func(tombstone memtable.Tombstone) bool {
+	return !r.IncludesExpired && !r.snapshot.isRetained(encoded.Source(), field, encoded.Timestamp()) || slices.ContainsFunc(r.tombstones, func(tombstone memtable.Tombstone) bool {
 		return tombstone.Index > index && tombstone.Times.Contains(encoded.Timestamp()) && tombstone.HasSeries(encoded.Source(), field)
 	})
 }
@@ -248,9 +244,14 @@ func (s *Snapshot) LocateSegment(index topology.LogIndex) (rank int, last topolo
 	return found, segments[found].Last.Index, nil
 }
 
-// ReadSegment is Read for all times in the one segment with the given rank.
-func (r *Reader) ReadSegment(rank int, selection catalog.Selection, visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error) error {
-	return r.snapshot.visitRetained(selection, row.AllTime, func(part catalog.Selection, retained row.TimeRange) error {
+// ReadSegment is Read in the one segment with the given rank. includesExpired is like EntryReader.IncludesExpired, as far as the segment still has them.
+func (r *Reader) ReadSegment(rank int, selection catalog.Selection, times row.TimeRange, includesExpired bool,
+	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
+) error {
+	if includesExpired {
+		return r.layers.ReadSegment(rank, selection, segment.Intersect(times, segment.From(r.snapshot.floors.Rollups)), visit)
+	}
+	return r.snapshot.visitRetained(selection, times, func(part catalog.Selection, retained row.TimeRange) error {
 		return r.layers.ReadSegment(rank, part, retained, visit)
 	})
 }

@@ -12,7 +12,7 @@ import (
 // ListDeletedSources returns the sources of the series that the deletions in (after, through] name, and that isSelected accepts.
 // It includes those that the catalog has dropped.
 func (s *Snapshot) ListDeletedSources(after, through topology.LogIndex, isSelected func(key []byte, name string) bool) (sources []row.SourceID, err error) {
-	err = s.visitDeletedSeries(after, through, func(_ topology.LogIndex, deleted keep.Series, _ row.TimeRange, _ bool) error {
+	err = s.VisitDeletions(after, through, func(_ *segment.Tombstone, deleted keep.Series, _ bool) error {
 		if source := deleted.ID.Source(); (len(sources) == 0 || sources[len(sources)-1] != source) && isSelected(deleted.SourceKey, deleted.FieldName) {
 			sources = append(sources, source)
 		}
@@ -31,6 +31,7 @@ func (s *Snapshot) WidenTimesBySources(bounds row.TimeRange, sources []row.Sourc
 		} else if entries == nil {
 			break
 		}
+		entries.IncludesExpired = true
 		for _, encoded := range entries.IterateRows() {
 			if timestamp := encoded.Timestamp(); !bounds.Contains(timestamp) {
 				if _, isSelected := slices.BinarySearch(sources, encoded.Source()); isSelected {
