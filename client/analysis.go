@@ -51,6 +51,8 @@ type StateOptions struct {
 	Bucketing
 	// EndField names the field with each event's end, in an event log. Otherwise Query.MaxGap is required.
 	EndField string
+	// EndTimeZone is the IANA zone of the ends that are text without an offset.
+	EndTimeZone string
 }
 
 // StateBucket is the time that a series or group has spent in one state within one bucket.
@@ -66,6 +68,7 @@ func (c *Client) States(ctx context.Context, query Query, options StateOptions) 
 	form := query.encode()
 	options.addTo(form)
 	setUnlessEmpty(form, "end_field", options.EndField)
+	setUnlessEmpty(form, "end_time_zone", options.EndTimeZone)
 	return streamRecords(ctx, c, "/api/v1/states", form, func(line record) (StateBucket, error) {
 		bucket, err := decodeBucket(line)
 		if err != nil {

@@ -237,11 +237,12 @@ paths:
       - {$ref: "#/components/parameters/maxSeries"}
       - {name: step, in: query, schema: {type: string}, description: "A duration, or day, week, month or year. Default: one bucket"}
       - {name: offset, in: query, schema: {type: string}, description: "Shift of the buckets from the Unix epoch"}
-      - {name: time_zone, in: query, schema: {type: string}, description: "IANA zone of a calendar step, and of end times without an offset"}
+      - {name: time_zone, in: query, schema: {type: string}, description: "IANA zone of a calendar step. Without one, or if it is UTC, also the default of end_time_zone"}
       - {name: group_by, in: query, schema: {type: string}, description: "Comma-separated labels to combine series by. Empty: combine all"}
       - {name: max_gap, in: query, schema: {type: string}, description: "Longest time that one reading covers. Required without end_field"}
       - {name: where, in: query, schema: {type: array, items: {type: string}}, description: "Comparisons with other sensors of the same turbine, such as status == 0. All must hold at the time of a reading"}
       - {name: end_field, in: query, schema: {type: string}, description: "For an event log, the field with the end of each event"}
+      - {name: end_time_zone, in: query, schema: {type: string}, description: "IANA zone of the ends that are text without an offset"}
     get:
       summary: Seconds in each value, and entries into it. Each series has the label _state
       x-roles: [read]

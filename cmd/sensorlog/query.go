@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 )
 
@@ -139,12 +140,14 @@ type statesCommand struct {
 	queryFlags
 	bucketFlags
 	filterFlags
-	EndField string `help:"For an event log, the field with the end of each event. Times without an offset are in --time-zone."`
+	EndField    string `help:"For an event log, the field with the end of each event."`
+	EndTimeZone string `help:"IANA time zone of the ends that have no offset: that of the imported file. --time-zone is the zone of the report."`
 }
 
 func (c *statesCommand) Run(ctx context.Context) error {
 	form := c.buildForm()
 	form.Set("end_field", c.EndField)
+	form.Set("end_time_zone", c.EndTimeZone)
 	return c.runQuery(ctx, "states", c.addTo(form))
 }
 
@@ -187,7 +190,10 @@ func (f *readFlags) completeForm(form url.Values, outputFormat string, location 
 	switch step := form.Get("step"); {
 	case err != nil || f.TimeZone == "":
 		return err
-	case form.Has("end_field"), dependsOnZone(step, location), step != "" && !isZoneApplied:
+	case form.Has("end_field") && dependsOnZone(step, location) && f.TimeZone != "UTC" && aggregate.CalendarUnits[step] == aggregate.CalendarNone:
+		return fmt.Errorf("--time-zone does not move the buckets of --step %s; use day, week, month or year, and --end-time-zone for the ends of events", step)
+	// The zone of a report says nothing about the ends of its events, so --time-zone applies to those only if it has no other effect.
+	case form.Has("end_field") && !form.Has("end_time_zone") && (!isZoneApplied || f.TimeZone == "UTC"), dependsOnZone(step, location), step != "" && !isZoneApplied:
 		form.Set("time_zone", f.TimeZone) // The server refuses it unless the step is a calendar unit.
 	case !isZoneApplied:
 		return fmt.Errorf("--time-zone does not apply to --format %s, which has Unix timestamps; see --timestamps", outputFormat)

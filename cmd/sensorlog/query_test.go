@@ -33,6 +33,11 @@ func TestTimeZoneIsAppliedOrRefused(t *testing.T) {
 		"aggregate power --step 10m --time-zone Europe/Paris":              "zone=.",
 		"readings power --time-zone Europe/Paris":                          "zone=.",
 		"readings power --time-zone Europe/Paris --format csv":             "does not apply",
+
+		"states kind --end-field end --time-zone Europe/Paris --format csv":                    "zone=Europe/Paris.",
+		"states kind --end-field end --time-zone UTC --start 2024-04-01":                       "zone=UTC.",
+		"states kind --end-field end --time-zone Europe/Paris --start 2024-04-01 --format csv": "zone=.",
+		"states kind --end-field end --time-zone Europe/Paris --step 1d":                       "does not move the buckets",
 	} {
 		if err := runQueryCommand(t, server.URL, "query "+arguments); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("%s: error %v, expected %q", arguments, err, expected)

@@ -1,6 +1,6 @@
 // Command alarm prints each reading above a limit, however late it arrives. docs/changes.md explains it.
 //
-//	go run ./examples/alarm --selector gearbox_bearing_temperature --limit 90 --cursor-file alarm.cursor
+//	go run ./examples/alarm --selector gear_bearing_temp --limit 90 --cursor-file alarm.cursor
 package main
 
 import (
@@ -75,7 +75,7 @@ func (a *alarm) saveCursor(cursor string) error {
 func run() error {
 	watched := &alarm{output: os.Stdout}
 	urls := flag.String("url", "http://127.0.0.1:8086", "node URLs, comma-separated")
-	flag.StringVar(&watched.selector, "selector", "gearbox_bearing_temperature", "the series to watch")
+	flag.StringVar(&watched.selector, "selector", "gear_bearing_temp", "the series to watch")
 	flag.Float64Var(&watched.limit, "limit", 90, "the greatest value that raises no alarm")
 	flag.StringVar(&watched.cursorPath, "cursor-file", "alarm.cursor", "the file that keeps the position in the feed")
 	flag.Parse()

@@ -3,14 +3,20 @@ package query
 import (
 	"context"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/fanout"
 	"github.com/juniper-grid/sensorlog/internal/query/pages"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
 // CheckReadingsRetained returns an ErrInvalid if only rollups of a matching series are left in a part of the range.
-// It reads no data. It needs topology.Format6, like kept series, without which the cluster's floors give the answer.
-func (s *Service) CheckReadingsRetained(ctx context.Context, request Request) error {
+// It reads no data. assumed holds the floors in this node's cluster map, which decide only until the shards can, at topology.Format6.
+func (s *Service) CheckReadingsRetained(ctx context.Context, request Request, assumed store.Floors) error {
+	if !s.config.Format.Allows(topology.Format6) {
+		return aggregate.CheckReadingsRetained(assumed, request.Range)
+	}
 	p := &plan.Plan{Request: request, Operation: plan.OperationSeries, ChecksRetention: true}
 	return s.run(fanout.LeaveSession(ctx), p, &pages.Decoder{VisitSeries: func(*Series) error { return nil }}, nil)
 }

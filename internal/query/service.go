@@ -31,6 +31,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/fanout"
@@ -121,10 +122,21 @@ func (s *Service) Gaps(ctx context.Context, request Request, maxGap time.Duratio
 // Aggregate visits the buckets that hold a numeric reading or, for the time-weighted functions, covered time.
 func (s *Service) Aggregate(ctx context.Context, request Request, aggregation aggregate.Aggregation, visit BucketsVisitor) error {
 	p := &plan.Plan{Request: request, Operation: plan.OperationAggregate, Aggregation: aggregation}
-	if aggregation.Grouping == nil {
-		return s.run(ctx, p, &pages.Decoder{VisitBuckets: visit}, nil)
+	run := func(visit BucketsVisitor) error {
+		if aggregation.Grouping == nil {
+			return s.run(ctx, p, &pages.Decoder{VisitBuckets: visit}, nil)
+		}
+		return s.runGrouped(ctx, p, visit)
 	}
-	return s.runGrouped(ctx, p, visit)
+	if !aggregation.IsAnalysis() {
+		return run(visit)
+	}
+	return s.runWithSensors(ctx, request, aggregation.Analysis, func(hasResult *bool) error {
+		return run(func(series *Series, buckets []aggregate.Bucket) error {
+			*hasResult = true
+			return visit(series, buckets)
+		})
+	})
 }
 
 // Series visits the series that have a reading in the range. Request.MaxSeries does not apply.
@@ -172,7 +184,8 @@ func (s *Service) run(ctx context.Context, p *plan.Plan, decoder *pages.Decoder,
 	s.budget.QueryCount.Add(1)
 	defer s.budget.QueryCount.Add(-1)
 	if p.Aggregation.IsAnalysis() {
-		p.Aggregation.ShardKey, err = s.config.Router.Layout().ShardKey, s.checkAnalysisFormat()
+		layout := s.config.Router.Layout()
+		p.Aggregation.ShardKey, p.Aggregation.FarmKey, err = layout.ShardKey, scope.FindFarmKey(layout), s.checkAnalysisFormat()
 	}
 	if err == nil {
 		err = restrictPlan(ctx, p)

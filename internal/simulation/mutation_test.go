@@ -36,7 +36,7 @@ func TestMutantsAreDetected(t *testing.T) {
 	if os.Getenv("SENSORLOG_TEST_MUTANTS") == "" {
 		t.Skip("set SENSORLOG_TEST_MUTANTS=1 to build and run the mutants, which takes minutes")
 	}
-	for _, m := range slices.Concat(mutants, directoryMutants, controllerMutants, tieringMutants) {
+	for _, m := range slices.Concat(mutants, directoryMutants, controllerMutants, tieringMutants, answerMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			overlay := writeOverlay(t, m.substitutions)
@@ -72,7 +72,7 @@ func TestMutantsAreDetected(t *testing.T) {
 
 // TestMutantsMatchTheSource fails as soon as an edit makes a mutant inapplicable.
 func TestMutantsMatchTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutants, directoryMutants, controllerMutants, tieringMutants) {
+	for _, m := range slices.Concat(mutants, directoryMutants, controllerMutants, tieringMutants, answerMutants) {
 		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.substitutions) })
 	}
 }

@@ -259,8 +259,11 @@ async function checkPowerCurve() {
   assert.deepEqual(await page.evaluate(() => [0, 1, 4].map((column) => window.drawnColumns[column])), [[4, 5, 6], [400, 500, 600], [800, 1000, 1200]]);
   await page.locator(".plot").press("End");
   await waitForText("1,200 (1,200 to 1,200)");
-  await showState({ view: "curve", match: "generated", against: "no_such_sensor" });
-  await waitForText("No step of this period has both these readings and no_such_sensor");
+  await showState({ view: "curve", match: "generated", against: "mode" });
+  await waitForText("No step of this period has both these readings and mode");
+  await page.getByLabel("Against").fill("no_such_sensor");
+  await page.keyboard.press("Enter");
+  await waitForText('bin_by names the sensor "no_such_sensor", which no selected turbine has');
 }
 
 async function checkTimeInState() {

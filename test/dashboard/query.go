@@ -275,6 +275,11 @@ func (w *Workload) checkQuery(client *apiclient.Client, baseURL string, q *query
 	}
 	body, err := q.sendRequest(client, baseURL, parameters)
 	hasExpired := w.options.Churn && !q.isKept && w.floor.Load() > q.windows[0].start-q.maxGap
+	// The refusal of a sensor that has been deleted, or not yet written, is right only where the model's answer is empty.
+	lacksSensor := errors.Is(err, apiclient.ErrInvalid) && strings.Contains(err.Error(), "which no selected turbine has")
+	if lacksSensor {
+		err = nil
+	}
 	if err != nil && (!hasExpired || !q.needsReadings || !errors.Is(err, apiclient.ErrInvalid)) {
 		return err
 	}
@@ -282,7 +287,10 @@ func (w *Workload) checkQuery(client *apiclient.Client, baseURL string, q *query
 	if err != nil || hasExpired && q.function == "" && q.remoteRead == nil {
 		return errUnchecked
 	}
-	actual, err := q.decodeAnswer(body)
+	actual := answer{}
+	if !lacksSensor {
+		actual, err = q.decodeAnswer(body)
+	}
 	if err == nil {
 		w.modelMutex.RLock()
 		defer w.modelMutex.RUnlock()

@@ -133,6 +133,14 @@ func listScopedReads(t *testing.T) map[string]string {
 	return bodiesByCall
 }
 
+// selectExpectedStatus returns 400 for an analysis of listScopedReads whose other sensor is hidden, as for one that does not exist.
+func selectExpectedStatus(call string) int {
+	if strings.Contains(call, "/api/v1/") && strings.Contains(call, "hidden_") {
+		return http.StatusBadRequest
+	}
+	return http.StatusOK
+}
+
 // sortCharacters makes answers comparable whose series have no defined order.
 func sortCharacters(text string) string {
 	characters := []byte(text)
@@ -146,7 +154,7 @@ func TestScopedReaderSeesTheClusterAsIfItHadNoOtherSeries(t *testing.T) {
 	f.requireAnswer(http.StatusNoContent, f.admin, "POST /write?precision=s", "turbine,farm=f1,turbine=t1 power=1,status=3i 1700000060\n")
 	reads, expected := listScopedReads(t), map[string]string{}
 	for call, body := range reads {
-		expected[call] = f.requireAnswer(http.StatusOK, f.admin, call, body)
+		expected[call] = f.requireAnswer(selectExpectedStatus(call), f.admin, call, body)
 	}
 	f.requireAnswer(http.StatusNoContent, f.admin, "POST /write?precision=s", `turbine,farm=f1,turbine=t1 hidden_rate=5,hidden_end=1700000070000000000i 1700000060
 hidden,farm=f1,turbine=t1 hidden_price=5 1700000060
@@ -163,7 +171,7 @@ turbine,farm=hidden_farm,turbine=t2,hidden_tag=x power=20,status=4i 1700000060`)
 				node := f.Nodes[index%3]
 				if index < 6 {
 					f.sendRequest(node, f.admin, call, body)
-				} else if status, actual := f.sendRequest(node, token, call, body); status != http.StatusOK || sortCharacters(actual) != sortCharacters(expected[call]) {
+				} else if status, actual := f.sendRequest(node, token, call, body); status != selectExpectedStatus(call) || sortCharacters(actual) != sortCharacters(expected[call]) {
 					t.Errorf("%s: status %d and\n%s\nexpected\n%s", call, status, actual, expected[call])
 				}
 			})

@@ -137,7 +137,6 @@ func (a prometheusAPI) evaluateQuery(ctx context.Context, parameters *prometheus
 	request.MaxSeries = options.MaxSeries
 	request.AcceptsSourceVector = limit == 0
 	request.Floors, request.Directions = a.retention.LoadSettings()
-	request.HasKeptSeries = a.retention.HasKeptSeries()
 	if parameters.err != nil {
 		return parameters.err
 	}

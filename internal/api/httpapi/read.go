@@ -45,7 +45,7 @@ func registerReadRoutes(routes *routeTable, service *query.Service, textCache *f
 		{"/api/v1/aggregate", prepareAggregate, []string{
 			"step", "offset", "time_zone", "functions", "group_by", "max_gap", "interpolation", "integral_unit", "where", "bin_by", "bin_width", "order_by", "limit",
 		}},
-		{"/api/v1/states", prepareStates, []string{"step", "offset", "time_zone", "group_by", "max_gap", "where", "end_field"}},
+		{"/api/v1/states", prepareStates, []string{"step", "offset", "time_zone", "group_by", "max_gap", "where", "end_field", "end_time_zone"}},
 	} {
 		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request, ticket *query.Ticket) {
 			outputFormat, err := format.Lookup(cmp.Or(request.FormValue("format"), "json"))

@@ -69,11 +69,13 @@ func prepareStates(service *query.Service, parameters *readParameters, call *rea
 		Analysis:  aggregate.Analysis{Conditions: parameters.parseConditions(), EndField: parameters.get("end_field")},
 		Functions: []aggregate.Function{aggregate.FunctionCoverage, aggregate.FunctionCount},
 	}
-	if aggregation.EndField != "" {
-		aggregation.EndZone = aggregation.Zone
-		if aggregation.Calendar == aggregate.CalendarNone { // A step that is a duration stays aligned to the Unix epoch.
-			aggregation.Zone = ""
-		}
+	// The zone of a report's buckets says nothing about the ends of its events, so time_zone applies to those only if it moves no bucket.
+	switch aggregation.EndZone = parameters.get("end_time_zone"); {
+	case aggregation.EndZone != "" && aggregation.EndField == "":
+		parameters.fail("end_time_zone needs end_field")
+	case aggregation.EndZone != "" || aggregation.EndField == "":
+	case aggregation.Calendar == aggregate.CalendarNone || aggregation.Zone == "UTC":
+		aggregation.EndZone, aggregation.Zone = aggregation.Zone, ""
 	}
 	if grouping := aggregation.Grouping; grouping != nil {
 		grouping.Labels = slices.DeleteFunc(grouping.Labels, func(label string) bool { return label == aggregate.StateLabel })

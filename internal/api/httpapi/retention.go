@@ -84,10 +84,9 @@ func checkReadingsRetained(request *http.Request, service *retention.Service, qu
 		return parameters.err
 	case read.Range.Min < service.WriteFloor():
 		return fmt.Errorf("%w: retention has removed the readings before %s", query.ErrInvalid, time.Unix(0, service.WriteFloor()).UTC().Format(time.RFC3339))
-	case service.HasKeptSeries():
-		return queries.CheckReadingsRetained(request.Context(), read)
 	}
-	return nil
+	floors, _ := service.LoadSettings()
+	return queries.CheckReadingsRetained(request.Context(), read, floors) // This node may have missed a rise of the floor.
 }
 
 func writeDeletionResult(response http.ResponseWriter, result any, err error) {

@@ -72,6 +72,8 @@ type execution struct {
 	now                 time.Time
 	// hasLongRange means that the ticket has been admitted for a long range.
 	hasLongRange bool
+	// needsAllReadings is Request.NeedsAllReadings of the current reads.
+	needsAllReadings bool
 
 	pacer     *query.OutputPacer
 	workCount int
@@ -180,7 +182,14 @@ func (x *execution) executeStatement(statement influxql.Statement, writer *Write
 // prepareRead must precede each call of the service, because a goroutine must not wait for a read during its turn.
 func (x *execution) prepareRead(selectors [][]*labels.Matcher, times row.TimeRange) query.Request {
 	x.pacer.Pause()
-	return query.Request{Selectors: selectors, Range: times, Timeout: x.request.Timeout}
+	return query.Request{Selectors: selectors, Range: times, Timeout: x.request.Timeout, NeedsAllReadings: x.needsAllReadings}
+}
+
+// requireAllReadings runs read such that the shards refuse a range in which only rollups of a series are left.
+func (x *execution) requireAllReadings(read func() error) error {
+	defer func(previous bool) { x.needsAllReadings = previous }(x.needsAllReadings)
+	x.needsAllReadings = true
+	return read()
 }
 
 // prepareScan is prepareRead for a read whose cost grows with its range.

@@ -30,7 +30,11 @@ func (s *selection) pushExtreme(call *aggregateCall, times row.TimeRange) (remai
 	if err != nil {
 		return nil, err
 	}
-	request, err := s.prepareScan(selectors, s.alignToRollups(calls, times))
+	aligned, err := s.alignToRollups(calls, times)
+	if err != nil {
+		return nil, err
+	}
+	request, err := s.prepareScan(selectors, aligned)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +70,12 @@ func (s *selection) pushExtreme(call *aggregateCall, times row.TimeRange) (remai
 	defer func() { s.selectors = allSelectors }()
 	for _, start := range slices.Sorted(maps.Keys(groupsByStart)) {
 		bucket := row.TimeRange{Min: max(times.Min, start), Max: min(times.Max, aggregate.AddClamped(start, step-1))}
-		if !s.hasPlainFields && !s.isRetained(calls, bucket) {
+		s.selectors = allSelectors
+		isRetained, err := s.isRetained(calls, bucket)
+		if err != nil {
+			return nil, err
+		}
+		if !s.hasPlainFields && !isRetained {
 			s.addWarning("the time of an extreme is that of its rollup, because its reading has expired")
 			for _, owner := range groupsByStart[start] {
 				owner.points[call.index] = []point{{timestamp: bucket.Min, value: extremes[owner].value}}

@@ -48,8 +48,20 @@ func (s *selection) pushAggregates(calls []*aggregateCall, times row.TimeRange) 
 	}
 	// The shards cache latest readings, but those do not cover expired ones.
 	isLatest := s.grid.step == 0 && s.filters == nil && !slices.ContainsFunc(pushed, func(call *aggregateCall) bool { return call.function != "last" })
-	if isLatest && s.isRetained(pushed, times) {
-		if stringFields, err := s.pushLatest(pushed, times, false); err != nil || len(stringFields) == 0 {
+	if isLatest && !s.retention.HasKeptSeries() { // Summaries give the same result, so this node's floors may choose them.
+		isLatest = aggregate.CheckReadingsRetained(s.loadFloors(), times) == nil
+	} else if isLatest {
+		if isLatest, err = s.isRetained(pushed, times); err != nil {
+			return nil, err
+		}
+	}
+	if isLatest {
+		var stringFields map[string]bool
+		err := s.requireAllReadings(func() (err error) {
+			stringFields, err = s.pushLatest(pushed, times, false)
+			return err
+		})
+		if err != nil || len(stringFields) == 0 {
 			return remaining, err
 		}
 		for _, call := range pushed {
@@ -122,7 +134,7 @@ func (s *selection) pushLatest(calls []*aggregateCall, times row.TimeRange, keep
 
 // alignToRollups widens times to whole rollups where only those are retained, and then adds a warning to the result.
 // A dashboard cannot choose the edges of its range.
-func (s *selection) alignToRollups(calls []*aggregateCall, times row.TimeRange) row.TimeRange {
+func (s *selection) alignToRollups(calls []*aggregateCall, times row.TimeRange) (row.TimeRange, error) {
 	floors, aligned := s.loadFloors(), times
 	if times.Min > floors.Rollups && times.Min < floors.Readings {
 		aligned.Min = segment.LocateBucket(times.Min, segment.TenMinutes).Min
@@ -130,11 +142,14 @@ func (s *selection) alignToRollups(calls []*aggregateCall, times row.TimeRange) 
 	if times.Max >= floors.Rollups && times.Max < floors.Readings {
 		aligned.Max = segment.LocateBucket(times.Max, segment.TenMinutes).Max
 	}
-	if aligned == times || s.isRetained(calls, times) {
-		return times
+	if aligned == times {
+		return times, nil
+	}
+	if isRetained, err := s.isRetained(calls, times); isRetained || err != nil {
+		return times, err
 	}
 	s.addWarning("the time range was widened to multiples of 10 minutes, because only rollups are retained at its edge")
-	return aligned
+	return aligned, nil
 }
 
 func (s *selection) buildGrouping() *aggregate.Grouping {
@@ -157,8 +172,8 @@ func (s *selection) computeSummaries(calls []*aggregateCall, times row.TimeRange
 	table := &summaryTable{selection: s, callsByField: byField, partial: map[summaryKey]*rollup.Summary{}}
 	if s.filters != nil {
 		err = s.summarizeFiltered(table, times)
-	} else {
-		err = s.summarizeOnShards(table, selectors, s.alignToRollups(calls, times))
+	} else if times, err = s.alignToRollups(calls, times); err == nil {
+		err = s.summarizeOnShards(table, selectors, times)
 	}
 	if err == nil {
 		err = table.finishPoints(calls)

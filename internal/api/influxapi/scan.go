@@ -61,29 +61,54 @@ func (r *rowScan) restrictToGroups(selectors selectorUnion, groups []*group) (se
 // countGroupsPerRead bounds the size of the selectors of restrictToGroups.
 func (s *selection) countGroupsPerRead() int { return max(1, 256/len(s.selectors)) }
 
-// checkRetained fails if only rollups of one of fields are left in a part of times.
+// checkRetained fails if only rollups of one of fields are left in a part of times. It asks the shards only if this node's floors
+// suggest that. Those may be outdated, so a read that follows must use requireAllReadings.
 func (s *selection) checkRetained(fields []string, times row.TimeRange) error {
-	err := aggregate.CheckReadingsRetained(s.loadFloors(), times)
-	if err == nil || !s.retention.HasKeptSeries() {
-		return err
-	}
-	if len(fields) == 0 || len(s.selectors) == 0 {
+	floors := s.loadFloors()
+	if aggregate.CheckReadingsRetained(floors, times) == nil || len(fields) == 0 || len(s.selectors) == 0 {
 		return nil
 	}
 	selectors, err := s.selectFields(fields)
 	if err != nil {
 		return err
 	}
-	return s.service.CheckReadingsRetained(s.ctx, s.prepareRead(selectors, times))
+	return s.service.CheckReadingsRetained(s.ctx, s.prepareRead(selectors, times), floors)
 }
 
-// isRetained reports whether the fields of calls are known to have all their readings within times.
-func (s *selection) isRetained(calls []*aggregateCall, times row.TimeRange) bool {
+// isRetained reports whether checkRetained accepts the fields of calls.
+func (s *selection) isRetained(calls []*aggregateCall, times row.TimeRange) (bool, error) {
 	var fields []string
 	for _, call := range calls {
 		fields = append(fields, call.field)
 	}
-	return s.checkRetained(fields, times) == nil
+	err := s.checkRetained(fields, times)
+	if errors.Is(err, query.ErrInvalid) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// checkConditionRetained refuses a read of kept readings if a field of its condition has expired at their time.
+// Without kept series, whole rows expire, and a read returns the others.
+func (s *selection) checkConditionRetained() error {
+	var fields []string
+	for _, name := range s.conditionNames {
+		if _, isField := s.fieldSlots[name.Val]; isField {
+			fields = append(fields, name.Val)
+		}
+	}
+	if !s.retention.HasKeptSeries() {
+		return nil
+	}
+	refusal := s.checkRetained(fields, s.times)
+	if !errors.Is(refusal, query.ErrInvalid) {
+		return refusal
+	}
+	selectors, err := s.selectFields(s.listFields())
+	if err != nil {
+		return err
+	}
+	return s.detachSession().visitLatest(selectors, s.loadFloors().ClipArchived(s.times), func(*query.Series, []int64, *codec.Column) error { return refusal })
 }
 
 // readRetained is readRange, but fails where retention has left only rollups.
@@ -91,13 +116,10 @@ func (r *rowScan) readRetained(times row.TimeRange) error {
 	if r.subqueries != nil {
 		return r.readRange(times)
 	}
-	if err := r.checkRetained(r.fields, times); err != nil {
+	if err := r.checkRetained(r.fields, times); err != nil { // It fails before any row has been sent.
 		return err
 	}
-	if err := r.readRange(times); err != nil {
-		return err
-	}
-	return r.checkRetained(r.fields, times) // The floor may have risen meanwhile.
+	return r.requireAllReadings(func() error { return r.readRange(times) })
 }
 
 // readLatest passes on the last reading of each series, and so the last row of each group.

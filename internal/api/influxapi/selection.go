@@ -35,6 +35,8 @@ type selection struct {
 	hasAssumedTags          bool // See markTags.
 	// condition is what neither selectors nor filters express, or nil.
 	condition evaluator
+	// conditionNames holds the fields and tags that WHERE names.
+	conditionNames []influxql.VarRef
 
 	// An input row has a slot for each field and tag that the statement names.
 	fieldSlots, tagSlots map[string]int
@@ -216,6 +218,7 @@ func (s *selection) compileCondition(condition influxql.Expr) (err error) {
 		}
 		s.selectors = s.measurements
 	}
+	s.conditionNames = influxql.ExprNames(condition)
 	return s.compileTerm(condition)
 }
 

@@ -76,8 +76,6 @@ type Request struct {
 	// Floors and Directions are the cluster's retention settings.
 	Floors     store.Floors
 	Directions store.Directions
-	// HasKeptSeries means that some series may have readings below Floors.Readings.
-	HasKeptSeries bool
 }
 
 // Prepare parses a query. Every error means that the request is invalid.
@@ -88,8 +86,7 @@ func (e *Engine) Prepare(ctx context.Context, request Request) (promql.Query, er
 	}
 	prepared := &preparedQuery{owner: e, acceptsSourceVector: request.AcceptsSourceVector && request.Step == 0, loader: loader{
 		service: e.service, memory: e.service.NewReservation(), floors: request.Floors, directions: request.Directions,
-		hasKeptSeries: request.HasKeptSeries,
-		template:      query.Request{Consistency: request.Consistency, MaxSeries: request.MaxSeries, Timeout: cmp.Or(request.Timeout, query.DefaultTimeout)},
+		template: query.Request{Consistency: request.Consistency, MaxSeries: request.MaxSeries, Timeout: cmp.Or(request.Timeout, query.DefaultTimeout)},
 	}}
 	options := promql.NewPrometheusQueryOpts(false, request.Lookback, nil)
 	var err error

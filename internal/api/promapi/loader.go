@@ -31,13 +31,12 @@ const (
 
 // loader brings the data of one query into memory. It is safe for concurrent use.
 type loader struct {
-	service       *query.Service
-	template      query.Request
-	memory        *query.Reservation
-	labelGrowth   labelGrowth
-	floors        store.Floors
-	hasKeptSeries bool
-	directions    store.Directions
+	service     *query.Service
+	template    query.Request
+	memory      *query.Reservation
+	labelGrowth labelGrowth
+	floors      store.Floors
+	directions  store.Directions
 	// sampleCount estimates the samples that the engine will process.
 	sampleCount atomic.Int64
 	values      *codec.Column // Of a SourceVector.

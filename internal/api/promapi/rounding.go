@@ -127,12 +127,10 @@ func (r *rewriter) loadWindows(ctx context.Context, found leaf, load func(contex
 	if reads == nil {
 		return load(ctx, found.windows)
 	}
-	if isRounded && r.loader.hasKeptSeries { // The shards refuse unless the series are kept.
+	if isRounded { // Only the shards know whether the series are kept, and refuse otherwise.
 		if exact, err := load(ctx, found.windows); !errors.Is(err, query.ErrInvalid) {
 			return exact, err
 		}
-	}
-	if isRounded {
 		r.addAnnotation(fmt.Errorf("only rollups are retained before %s, so %w",
 			time.Unix(0, r.loader.floors.Readings).UTC().Format(time.RFC3339), errRounded))
 	}

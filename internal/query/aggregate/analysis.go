@@ -9,7 +9,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
-	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
 // MaxConditions bounds Analysis.Conditions, each of which reads a series with its own buffers.
@@ -29,15 +28,15 @@ type Analysis struct {
 	// EndField, unless empty, names the field of the same source that holds the time at which a state ends.
 	// EndZone is the IANA zone of such times that are text without an offset.
 	EndField, EndZone string
-	// ShardKey is the label that names a turbine. The coordinator sets it.
-	ShardKey string
+	// ShardKey and FarmKey are the labels that name a turbine and its farm. The coordinator sets them.
+	ShardKey, FarmKey string
 	// Scope limits the series that Conditions, BinBy and EndField may read. The coordinator sets it.
 	Scope *scope.Scope
 }
 
 // IsAnalysis reports whether a has percentiles or an Analysis. Such a query bypasses the caches of dashboards.
 func (a *Aggregation) IsAnalysis() bool {
-	return len(a.Conditions) > 0 || a.HasBins() || a.CountsStates || slices.ContainsFunc(a.Functions, Function.IsPercentile)
+	return len(a.Conditions) > 0 || a.HasBins() || a.CountsStates || a.EndField != "" || slices.ContainsFunc(a.Functions, Function.IsPercentile)
 }
 
 // HasBins reports whether bins of BinBy replace the time buckets.
@@ -54,7 +53,7 @@ func (a *Aggregation) validateAnalysis() error {
 	case a.HasBins() && slices.ContainsFunc(a.Functions, Function.IsTimeWeighted):
 		return fmt.Errorf("%w: bin_by does not apply to the functions time_weighted_mean, integral and coverage", ErrInvalid)
 	case a.HasBins() && a.Bucketing != Bucketing{} && slices.Contains(a.Functions, FunctionCircularMean):
-		return fmt.Errorf("%w: bin_by with step takes arithmetic means, which circular_mean cannot use; omit step", ErrInvalid)
+		return fmt.Errorf("%w: bin_by with step does not apply to circular_mean; omit step", ErrInvalid)
 	case a.CountsStates && a.Grouping == nil:
 		return fmt.Errorf("%w: states need a grouping", ErrInvalid)
 	case a.CountsStates && a.EndField == "" && a.MaxGap <= 0:
@@ -71,21 +70,17 @@ func (e *Evaluator) analyzeSource(selection catalog.Selection) error {
 	if aggregation.EndField == "" && e.plan.statistics&StatisticIntegral != 0 {
 		times = e.plan.addMargins(times)
 	}
-	needed := times
-	if len(aggregation.Conditions) > 0 || aggregation.HasBins() {
-		needed = e.joiner.AddLookback(times)
-	}
 	var err error
-	if e.bins != nil && e.bins.usesRollups() {
-		needed, err = segment.NoTime, e.checkStepRetained()
-	} else {
-		err = CheckReadingsRetained(e.floors, needed)
-	}
-	if aggregation.EndField != "" { // An event may have begun at any time before the range.
-		times.Min = row.AllTime.Min
+	switch {
+	case aggregation.EndField != "":
+		times.Min, err = row.AllTime.Min, e.states.checkEventsRetained(selection) // An event may have begun at any time before the range.
+	case e.bins != nil && e.bins.usesRollups():
+		err = e.checkStepRetained()
+	default:
+		err = CheckReadingsRetained(e.floors, times)
 	}
 	if err == nil {
-		err = e.joiner.SetSource(selection.Source, times, e.floors, needed)
+		err = e.joiner.SetSource(selection, times)
 	}
 	for index := 0; index < len(selection.Fields) && err == nil; index++ {
 		series := catalog.Selection{Source: selection.Source, Fields: selection.Fields[index : index+1]}

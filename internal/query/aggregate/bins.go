@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
@@ -36,6 +37,9 @@ type binner struct {
 	*Evaluator
 	means, sensorMeans meanReader
 	memory             peakReservation
+	// directions matches the series that are directions in directionsSnapshot.
+	directions         *scope.Scope
+	directionsSnapshot *store.Snapshot
 
 	// The bins of the current series, in order of their first reading.
 	bins        []Bucket
@@ -60,10 +64,27 @@ func (b *binner) hasSteps() bool { return b.locator.Bucketing != Bucketing{} }
 
 func (b *binner) usesRollups() bool { return b.hasSteps() && len(b.plan.aggregation.Conditions) == 0 }
 
+func (b *binner) isDirection(series catalog.Selection) (bool, error) {
+	if b.directionsSnapshot != b.snapshot {
+		selectors, err := b.snapshot.Directions().ParseWithNames()
+		if err != nil {
+			return false, err
+		}
+		b.directions, b.directionsSnapshot = scope.New(selectors), b.snapshot
+	}
+	return b.directions.ContainsSeries(b.catalog.SourceKey(series.Source), b.catalog.FieldName(series.Source, series.Fields[0])), nil
+}
+
 // binSeries outputs the bins of the current series.
 func (b *binner) binSeries(series catalog.Selection) error {
-	sensor, err := b.joiner.findSeries(b.plan.aggregation.BinBy, b.plan.Range)
+	sensor, err := b.joiner.findSeries(b.plan.aggregation.BinBy, b.plan.Range, b.usesRollups())
 	if err != nil || sensor.Fields == nil {
+		return err
+	}
+	if b.sensorMeans.isDirection, err = b.isDirection(sensor); err != nil {
+		return err
+	}
+	if b.means.isDirection, err = b.isDirection(series); err != nil {
 		return err
 	}
 	var cursor *sensorCursor
@@ -94,12 +115,18 @@ func (b *binner) binSeries(series catalog.Selection) error {
 }
 
 // locateBins is a chunkConverter that gives the number of each finite value's bin. A bin includes its lower edge.
+// A direction's bin of 360 degrees is that of 0.
 func (b *binner) locateBins(results, _ []int64, values *codec.Column) error {
-	width := b.plan.aggregation.BinWidth
+	width, northBin := b.plan.aggregation.BinWidth, 0.0
+	if bin := math.Round(360 / width); b.sensorMeans.isDirection && bin <= maxBinNumber && b.plan.aggregation.ComputeBinCenter(int64(bin)) == 360 {
+		northBin = bin
+	}
 	b.floats = values.AppendFloats(b.floats[:0])
 	for index, number := range b.floats {
 		quotient := number / width
 		switch bin := math.Floor(quotient + math.Abs(quotient)*edgeTolerance + 0.5); {
+		case values.Kinds[index] != row.KindString && bin == northBin:
+			results[index] = 0
 		case values.Kinds[index] != row.KindString && math.Abs(bin) <= maxBinNumber:
 			results[index] = int64(bin)
 		case values.Kinds[index] == row.KindString || !rollup.IsFinite(number):

@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
 
@@ -22,19 +23,30 @@ import (
 const intervalBytes = 32
 
 // eventKey identifies the intervals that are united. owner is the turbine, or else the key of the source.
-type eventKey struct{ owner, field, groupKey, groupName string }
+type eventKey struct{ owner, farm, field, groupKey, groupName string }
+
+// checkEventsRetained refuses the query if an expired event of selection could last into the plan's range. An expired string
+// leaves no trace, so that holds for a range at any distance from the floor, unless MaxGap bounds the duration of expired events.
+func (c *stateCounter) checkEventsRetained(selection catalog.Selection) error {
+	starts := row.TimeRange{Min: row.AllTime.Min, Max: c.plan.Range.Max}
+	if c.plan.aggregation.MaxGap > 0 {
+		starts = c.joiner.AddLookback(c.plan.Range)
+	}
+	if CheckReadingsRetained(c.floors, starts) == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: an earlier event of %s could last into the range, but only rollups are retained before %s; "+
+		"keep the log with retention set --keep, or give max_gap, the longest duration of an expired or open event, and a start at least that much later",
+		ErrInvalid, formatSeries(c.catalog, selection), segment.FormatTimestamp(c.floors.Readings))
+}
 
 // collectEvents records the intervals of the current series that reach the plan's range.
 func (c *stateCounter) collectEvents(series catalog.Selection, times row.TimeRange) error {
 	aggregation := &c.plan.aggregation
 	c.series = series
 	times.Max = min(times.Max, c.plan.now)
-	ends := catalog.Selection{Source: series.Source}
-	if field, isDefined := c.catalog.LookupField(series.Source, []byte(aggregation.EndField)); isDefined &&
-		aggregation.Scope.ContainsSeries(c.catalog.SourceKey(series.Source), aggregation.EndField) {
-		ends.Fields = []row.FieldIndex{field}
-	}
-	if err := c.joiner.checkRetained(ends); err != nil {
+	ends, err := c.joiner.findOwnField(series.Source, Sensor{Name: aggregation.EndField})
+	if err = cmp.Or(err, c.joiner.checkRetained(ends, times, 0)); err != nil {
 		return err
 	}
 	cursor := c.joiner.openCursor(0, c.parseEnds, func(reader *store.Reader, visit ChunkVisitor) error { return readChunks(reader, ends, times, visit) })
@@ -42,6 +54,7 @@ func (c *stateCounter) collectEvents(series catalog.Selection, times row.TimeRan
 	key := eventKey{owner: string(c.catalog.SourceKey(series.Source)), field: c.catalog.FieldName(series.Source, c.field), groupName: string(c.groupName)}
 	if turbine := row.FindLabel(c.catalog.SourceKey(series.Source), aggregation.ShardKey); len(turbine) > 0 {
 		key.owner = string(row.AppendLabel(nil, []byte(aggregation.ShardKey), turbine))
+		key.farm = string(row.FindLabel(c.catalog.SourceKey(series.Source), aggregation.FarmKey))
 	}
 	return c.joiner.ReadSeries(c.reader, series, times, false, func(timestamps []int64, values *codec.Column) error {
 		endTimes, err := cursor.alignResults(timestamps)
@@ -95,7 +108,7 @@ func (c *stateCounter) parseEnds(results, timestamps []int64, values *codec.Colu
 			continue
 		}
 		if !isValid || end < start {
-			return fmt.Errorf("%w: the event of %s at %s ends at %.60s, expected a time from its start on: Unix nanoseconds as an integer, RFC 3339, or 2024-04-01 06:00:00 with time_zone",
+			return fmt.Errorf("%w: the event of %s at %s ends at %.60s, expected a time from its start on: Unix nanoseconds as an integer, RFC 3339, or 2024-04-01 06:00:00 with end_time_zone (--end-time-zone)",
 				ErrInvalid, formatSeries(c.catalog, c.series), time.Unix(0, start).UTC().Format(time.RFC3339Nano), value.String())
 		}
 		results[index] = end
@@ -126,8 +139,27 @@ func parseEndTime(text string, start int64, location *time.Location) (end int64,
 	return 0, false
 }
 
+// assignFarms gives the events without a farm to the farm of their turbine, if its other events name only one.
+func (c *stateCounter) assignFarms() {
+	farms := map[eventKey][]string{}
+	for key := range c.events {
+		farm := key.farm
+		if key.farm = ""; farm != "" && c.events[key] != nil {
+			farms[key] = append(farms[key], farm)
+		}
+	}
+	for key, names := range farms {
+		if assigned := key; len(names) == 1 {
+			assigned.farm = names[0]
+			c.events[assigned] = append(c.events[assigned], c.events[key]...)
+			delete(c.events, key)
+		}
+	}
+}
+
 // writeEvents outputs the unions of the collected intervals.
 func (c *stateCounter) writeEvents() error {
+	c.assignFarms()
 	for key, intervals := range c.events {
 		slices.SortFunc(intervals, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
 		groupKey, groupName := []byte(key.groupKey), []byte(key.groupName)

@@ -1,8 +1,6 @@
 package aggregate
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,12 +24,9 @@ type Joiner struct {
 
 	catalog  *catalog.Catalog
 	reader   *store.Reader
-	source   row.SourceID
 	snapshot *store.Snapshot
-	// floors are those of the series being read, and neededTimes is where other sensors must have their readings.
-	floors      store.Floors
-	neededTimes row.TimeRange
-	// conditionSeries has the series of each condition for source. One without fields means that there is none.
+	selected catalog.Selection // The series being read, which belong to one source.
+	// conditionSeries has the series of each condition for selected. One without fields means that there is none.
 	conditionSeries []catalog.Selection
 
 	// Reads nest, so each takes its buffers from these lists.
@@ -59,13 +54,11 @@ func (j *Joiner) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
 	j.catalog, j.reader, j.readers, j.idleReaders = snapshot.Catalog(), reader, nil, nil
 }
 
-// SetSource finds the series that the conditions mean for the readings of source within times.
-// The following calls read series with the given floors, and refuse a sensor that has lost more readings within neededTimes.
-func (j *Joiner) SetSource(source row.SourceID, times row.TimeRange, floors store.Floors, neededTimes row.TimeRange) error {
-	j.floors, j.neededTimes = floors, neededTimes
-	j.source, j.conditionSeries = source, j.conditionSeries[:0]
+// SetSource finds the series that the conditions mean for the readings of selected within times.
+func (j *Joiner) SetSource(selected catalog.Selection, times row.TimeRange) error {
+	j.selected, j.conditionSeries = selected, j.conditionSeries[:0]
 	for index := range j.aggregation.Conditions {
-		series, err := j.findSeries(j.aggregation.Conditions[index].Sensor, times)
+		series, err := j.findSeries(j.aggregation.Conditions[index].Sensor, times, false)
 		if err != nil {
 			return err
 		}
@@ -74,102 +67,9 @@ func (j *Joiner) SetSource(source row.SourceID, times row.TimeRange, floors stor
 	return nil
 }
 
-// checkRetained refuses sensors whose readings have expired where those of the series being read are kept.
-func (j *Joiner) checkRetained(sensors ...catalog.Selection) error {
-	for _, sensor := range sensors {
-		floors := j.snapshot.FindFloors(sensor)
-		if len(sensor.Fields) == 0 || floors.Readings <= j.floors.Readings || j.neededTimes.Min > j.neededTimes.Max || j.neededTimes.Max < j.floors.Readings {
-			continue
-		}
-		if err := CheckReadingsRetained(floors, j.neededTimes); err != nil {
-			return fmt.Errorf("%w, because %s is not kept there", err, formatSeries(j.catalog, sensor))
-		}
-	}
-	return nil
-}
-
 // AddLookback widens times to the readings of other sensors that hold within it.
 func (j *Joiner) AddLookback(times row.TimeRange) row.TimeRange {
 	return row.TimeRange{Min: AddClamped(times.Min, -int64(j.aggregation.MaxGap)), Max: times.Max}
-}
-
-// findSeries returns the series of the current turbine that sensor names, or one without fields. Among several,
-// it takes the closest to the current source that has a reading for times. It refuses to choose between equally close ones.
-func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange) (found catalog.Selection, err error) {
-	key := j.catalog.SourceKey(j.source)
-	turbine := row.FindLabel(key, j.aggregation.ShardKey)
-	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, row.FieldLabel, sensor.Name)}
-	for _, label := range sensor.Labels {
-		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, label.Name, label.Value))
-	}
-	if field, isDefined := j.catalog.LookupField(j.source, []byte(sensor.Name)); isDefined && j.aggregation.Scope.ContainsSeries(key, sensor.Name) &&
-		!slices.ContainsFunc(sensor.Labels, func(label labels.Label) bool { return string(row.FindLabel(key, label.Name)) != label.Value }) {
-		found = catalog.Selection{Source: j.source, Fields: []row.FieldIndex{field}}
-	}
-	if len(turbine) == 0 { // Only its own fields are certain to be on its shard.
-		return found, j.checkRetained(found)
-	}
-	matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, j.aggregation.ShardKey, string(turbine)))
-	var candidates [distanceCount][]catalog.Selection
-	candidateCount := 0
-	err = j.catalog.SelectWithBudget(j.aggregation.Scope.Restrict([][]*labels.Matcher{matchers}), j.meter.ChargeWork, func(selection catalog.Selection) bool {
-		found = catalog.Selection{Source: selection.Source, Fields: slices.Clone(selection.Fields)}
-		distance := measureDistance(key, j.catalog.SourceKey(selection.Source))
-		candidates[distance] = append(candidates[distance], found)
-		candidateCount++
-		return true
-	})
-	if err != nil || candidateCount <= 1 {
-		return found, cmp.Or(err, j.checkRetained(found))
-	}
-	found = catalog.Selection{}
-	for distance := 0; distance < distanceCount && found.Fields == nil && err == nil; distance++ {
-		found, err = j.selectOnlyReported(candidates[distance], j.AddLookback(times))
-		err = cmp.Or(err, j.checkRetained(candidates[distance]...))
-	}
-	if err != nil {
-		return found, err
-	}
-	return found, j.meter.ChargeWork(BucketCost * candidateCount)
-}
-
-// selectOnlyReported returns the one of candidates that has a reading within times, or a series without fields.
-func (j *Joiner) selectOnlyReported(candidates []catalog.Selection, times row.TimeRange) (found catalog.Selection, err error) {
-	for index := 0; index < len(candidates) && err == nil; index++ {
-		err = j.reader.Latest(candidates[index], times, func(row.FieldIndex, int64, row.Value) error {
-			if found.Fields != nil {
-				return fmt.Errorf("%w: the sensor of where or bin_by is ambiguous: it may be %s or %s; add a label that tells them apart",
-					ErrInvalid, formatSeries(j.catalog, found), formatSeries(j.catalog, candidates[index]))
-			}
-			found = candidates[index]
-			return nil
-		})
-	}
-	return found, err
-}
-
-// The distances between two sources of a turbine.
-const (
-	distanceSameSource = iota
-	distanceSameTags   // They agree in the tags that both have.
-	distanceSameBucket
-	distanceOtherBucket
-	distanceCount
-)
-
-func measureDistance(key, otherKey []byte) int {
-	if bytes.Equal(key, otherKey) {
-		return distanceSameSource
-	}
-	if !bytes.Equal(row.FindLabel(key, row.BucketLabel), row.FindLabel(otherKey, row.BucketLabel)) {
-		return distanceOtherBucket
-	}
-	for name, text, rest, ok := row.CutLabel(key); ok; name, text, rest, ok = row.CutLabel(rest) {
-		if other := row.FindLabel(otherKey, string(name)); len(other) > 0 && !bytes.Equal(text, other) && string(name) != row.MeasurementLabel {
-			return distanceSameBucket
-		}
-	}
-	return distanceSameTags
 }
 
 // formatSeries returns the selector of a series, for an error message.

@@ -2,6 +2,8 @@ package aggregate
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
@@ -15,13 +17,16 @@ import (
 const maxChunkMeans = 2048
 
 // meanReader turns a series into one float reading per time bucket: the mean, at the bucket's start.
-// It builds no Bucket, since a power curve has millions of steps with one reading each.
+// It reuses one Bucket, since a power curve has millions of steps with one reading each.
 type meanReader struct {
 	evaluator *Evaluator
 	locator   bucketLocator
 	visit     ChunkVisitor
+	// isDirection selects the circular mean.
+	isDirection bool
 
-	open   rollup.Summary // Of the bucket that covers bounds.
+	open   Bucket // Of the bucket that covers bounds.
+	floats []float64
 	bounds row.TimeRange
 
 	timestamps []int64
@@ -31,17 +36,24 @@ type meanReader struct {
 // readMeans visits the means of the readings that satisfy the conditions. Without conditions, it reads rollups.
 func (m *meanReader) readMeans(reader *store.Reader, series catalog.Selection, visit ChunkVisitor) (err error) {
 	e := m.evaluator
-	m.visit, m.open, m.timestamps = visit, rollup.Summary{}, m.timestamps[:0]
+	m.visit, m.open, m.timestamps = visit, Bucket{}, m.timestamps[:0]
 	m.means.Reset()
 	if len(e.plan.aggregation.Conditions) > 0 {
 		err = e.joiner.ReadSeries(reader, series, e.plan.Range, false, func(timestamps []int64, values *codec.Column) error {
 			return m.addReadings(0, timestamps, values, 0, len(timestamps))
 		})
 	} else {
+		statistics := functionDefinitions[FunctionMean].statistics
+		if m.isDirection {
+			statistics |= StatisticDirection | StatisticMin
+		}
 		err = reader.Scan(series, e.plan.Range, &store.Scanner{
 			VisitReadings: m.addReadings, VisitRecords: m.addRecords, MaxWidth: e.scanner.MaxWidth,
-			Omitted: functionDefinitions[FunctionMean].statistics.listOmittedFields(),
+			Omitted: statistics.listOmittedFields(),
 		})
+		if m.isDirection && errors.Is(err, store.ErrSplitsRollup) {
+			return fmt.Errorf("%w, and %s must have been a direction when its readings expired", err, formatSeries(e.catalog, series))
+		}
 	}
 	if err != nil {
 		return err
@@ -59,12 +71,25 @@ func (m *meanReader) closeBucket() {
 	if m.open.Count == 0 {
 		return
 	}
-	mean := m.open.Mean()
+	mean, isDefined := m.open.Mean(), true
+	if m.isDirection && m.open.Count > 1 {
+		mean, isDefined = m.computeCircularMean()
+	}
 	if math.IsNaN(mean) {
 		mean = math.NaN() // It must not look like a staleness marker.
 	}
-	m.appendMean(row.KindFloat64, math.Float64bits(mean))
-	m.open = rollup.Summary{}
+	if isDefined {
+		m.appendMean(row.KindFloat64, math.Float64bits(mean))
+	}
+	m.open.Summary, m.open.SineSum, m.open.CosineSum = rollup.Summary{}, 0, 0
+}
+
+// computeCircularMean has no result if the directions cancel out. The mean of a sensor with negative angles is at most 180.
+func (m *meanReader) computeCircularMean() (degrees float64, isDefined bool) {
+	if degrees, isDefined = m.open.computeDirection(); degrees > 180 && m.open.Min.Float64() < 0 {
+		degrees -= 360
+	}
+	return degrees, isDefined
 }
 
 func (m *meanReader) flushMeans(minCount int) error {
@@ -79,6 +104,9 @@ func (m *meanReader) flushMeans(minCount int) error {
 
 func (m *meanReader) addReadings(_ row.FieldIndex, timestamps []int64, values *codec.Column, first, limit int) error {
 	timestamps = timestamps[:limit]
+	if m.isDirection {
+		m.floats = values.AppendFloats(m.floats[:0])
+	}
 	for start := first; start < limit; {
 		if m.open.Count == 0 || timestamps[start] > m.bounds.Max {
 			m.closeBucket()
@@ -92,6 +120,11 @@ func (m *meanReader) addReadings(_ row.FieldIndex, timestamps []int64, values *c
 		}
 		end := start + countThrough(timestamps[start:], m.bounds.Max)
 		m.open.AddColumn(timestamps, values, start, end)
+		for index := start; index < end && m.isDirection; index++ {
+			if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
+				m.open.addDirection(m.floats[index])
+			}
+		}
 		start = end
 	}
 	return cmp.Or(m.flushMeans(maxChunkMeans), m.evaluator.output.ChargeWork(limit-first))
@@ -105,13 +138,15 @@ func (m *meanReader) addRecords(_ row.FieldIndex, records []rollup.Record) (coun
 			m.closeBucket()
 			m.bounds = m.locator.locate(summary.FirstTimestamp)
 			if m.locator.Calendar != CalendarNone && m.evaluator.splitsRollup(m.bounds) {
-				return count, m.evaluator.snapshot.Floors().ReportSplitRollup()
+				return count, m.evaluator.floors.ReportSplitRollup()
 			}
 		}
-		if summary.LastTimestamp > m.bounds.Max {
+		if summary.LastTimestamp > m.bounds.Max || m.isDirection && !records[count].HasDirections {
 			break
 		}
 		m.open.MergeExtremes(summary)
+		m.open.SineSum += records[count].SineSum
+		m.open.CosineSum += records[count].CosineSum
 	}
 	return count, cmp.Or(m.flushMeans(maxChunkMeans), m.evaluator.output.ChargeWork(BucketCost*count))
 }

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/query/resources"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
@@ -19,6 +20,9 @@ func (w *worker) analyzeShard(task *shardTask) error {
 	defer filter.memory.Release()
 	filter.joiner = aggregate.NewJoiner(&w.plan.Aggregation, filter)
 	filter.joiner.SetShard(w.snapshot, w.reader)
+	if w.plan.Operation == plan.OperationLabelValues {
+		return w.listSensors(filter.joiner)
+	}
 	return w.selectSources(w.catalog, filter.copySource)
 }
 
@@ -35,11 +39,7 @@ func (f *readingFilter) ReserveMemory(sizeBytes int) error { return f.memory.Gro
 
 func (f *readingFilter) copySource(selection catalog.Selection) error {
 	f.beginSource(selection.Source)
-	floors := f.snapshot.FindFloors(selection)
-	for index := range selection.Fields { // The series that reaches back furthest decides which sensors are needed.
-		floors.Readings = min(floors.Readings, f.findFloors(selection.Source, selection.Fields[index]).Readings)
-	}
-	err := f.joiner.SetSource(selection.Source, f.plan.Range, floors, f.joiner.AddLookback(f.plan.Range))
+	err := f.joiner.SetSource(selection, f.plan.Range)
 	for index := 0; index < len(selection.Fields) && err == nil; index++ {
 		f.selectField(selection.Fields[index])
 		series := catalog.Selection{Source: selection.Source, Fields: selection.Fields[index : index+1]}

@@ -255,7 +255,7 @@ func (w *worker) processShard(task *shardTask) error {
 	if w.changes != nil {
 		return w.changes.sendChanges(task)
 	}
-	if w.plan.Operation >= plan.OperationLabelNames {
+	if w.plan.Operation >= plan.OperationLabelNames && !w.plan.Aggregation.IsAnalysis() {
 		return w.listLabels()
 	}
 	if w.aggregator != nil {
@@ -291,8 +291,7 @@ func (w *worker) processSources(task *shardTask) (err error) {
 
 func (w *worker) processSource(selection catalog.Selection) (err error) {
 	w.beginSource(selection.Source)
-	// A PromQL expression would take expired readings for missing ones.
-	if w.plan.Operation <= plan.OperationLatest && w.plan.IsPromQL() || w.plan.ChecksRetention {
+	if w.plan.RefusesExpiredReadings() {
 		if err = aggregate.CheckReadingsRetained(w.snapshot.FindFloors(selection), w.plan.Range); err != nil || w.plan.ChecksRetention {
 			return cmp.Or(err, w.charge(seriesCost))
 		}

@@ -70,7 +70,15 @@ func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
 	if p.ChecksRetention {
 		dst = wire.AppendBool(dst, true)
 	}
+	if hasReadOptions(p.Operation) && (p.NeedsAllReadings || aggregation.FarmKey != "") { // Earlier releases ignore these bytes.
+		dst = wire.AppendStrings(wire.AppendBool(dst, p.NeedsAllReadings), aggregation.FarmKey)
+	}
 	return dst
+}
+
+// hasReadOptions reports whether a request may end in NeedsAllReadings and FarmKey.
+func hasReadOptions(operation Operation) bool {
+	return operation <= OperationAggregate || operation == OperationLabelValues
 }
 
 func appendGrouping(dst []byte, grouping *aggregate.Grouping) []byte {
@@ -137,6 +145,9 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	}
 	if p.Operation == OperationSeries && decoder.Len() > 0 {
 		p.ChecksRetention = decoder.Bool()
+	}
+	if hasReadOptions(p.Operation) && decoder.Len() > 0 {
+		p.NeedsAllReadings, aggregation.FarmKey = decoder.Bool(), string(decoder.Bytes())
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, Assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

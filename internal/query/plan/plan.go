@@ -110,6 +110,16 @@ func (p *Plan) SeparatesShards() bool {
 // IsPromQL reports whether the PromQL engine loads the result, which it needs whole before it can begin.
 func (p *Plan) IsPromQL() bool { return p.Windows.Count > 0 }
 
+// RefusesExpiredReadings reports whether a read of single readings fails where only rollups of a series are left.
+// An expression of PromQL or InfluxQL would take those readings for missing ones.
+func (p *Plan) RefusesExpiredReadings() bool {
+	return p.Operation <= OperationLatest && (p.IsPromQL() || p.NeedsAllReadings) || p.ChecksRetention
+}
+
+// SelectedSourceText is part of the answer to an OperationLabelValues with an analysis, which needs topology.Format7. A shard sends it
+// if the selectors match one of its sources. It also sends the decimal index of each of Analysis.ListSensors that such a source has.
+const SelectedSourceText = "source"
+
 // Assignment is the part of a query that one node executes.
 type Assignment struct {
 	Shards       []topology.ShardID

@@ -37,6 +37,8 @@ type Request struct {
 	MaxSeries   int           // Limit on the series that Selectors match. Zero means DefaultMaxSeries.
 	// FiltersLabels limits LabelNames and LabelValues to the series with a reading or a rollup in Range.
 	FiltersLabels bool
+	// NeedsAllReadings makes Readings and Latest fail if only rollups of a series are left in a part of Range. Release 0.6.0 ignores it.
+	NeedsAllReadings bool
 }
 
 // ClockSlack is how far past the node's clock a range ends that implies "until now".

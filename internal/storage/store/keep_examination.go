@@ -7,6 +7,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
@@ -23,7 +24,7 @@ func (s *Store) AwaitsKeepExamination() bool {
 }
 
 // ExamineKeptSeries returns the command that finishes the next keep.Examination, or nil if none is due or ctx has ended.
-// A series has lost nothing if its latest reading is a number, and it has no rollup below its floor. Expired strings leave no trace.
+// A series has lost nothing if it has readings, none of which is a string, and no rollup below its floor. Expired strings leave no trace.
 func (s *Snapshot) ExamineKeptSeries(ctx context.Context) []byte {
 	due, isDue := s.keep.FindExamination()
 	if !isDue {
@@ -46,7 +47,7 @@ func (s *Snapshot) ExamineKeptSeries(ctx context.Context) []byte {
 	return segment.AppendBytes(command, intact.Append(nil))
 }
 
-// findIntactFields returns the selection's fields whose latest reading is no string, and that have no rollup below floor.
+// findIntactFields returns the selection's fields that have readings, but neither a string nor a rollup below floor.
 func (r *Reader) findIntactFields(selection catalog.Selection, floor int64) ([]row.FieldIndex, error) {
 	var numeric, summarized []row.FieldIndex
 	err := r.Latest(selection, row.AllTime, func(field row.FieldIndex, _ int64, value row.Value) error {
@@ -64,7 +65,23 @@ func (r *Reader) findIntactFields(selection catalog.Selection, floor int64) ([]r
 		summarized = append(summarized, field)
 		return nil
 	})
-	return removeFields(numeric, summarized), err
+	if selection.Fields = removeFields(numeric, summarized); err != nil || len(selection.Fields) == 0 {
+		return nil, err
+	}
+	// A series with a retained string may have had earlier ones. The scan takes rollups for the days without a string.
+	var withStrings []row.FieldIndex
+	err = r.Scan(selection, segment.From(floor), &Scanner{
+		VisitReadings: func(field row.FieldIndex, _ []int64, values *codec.Column, start, end int) error {
+			if !slices.Contains(withStrings, field) && slices.Contains(values.Kinds[start:end], row.KindString) {
+				withStrings = append(withStrings, field)
+			}
+			return nil
+		},
+		VisitRecords: func(_ row.FieldIndex, records []rollup.Record) (int, error) { return len(records), nil },
+		MaxWidth:     segment.Day, Omitted: rollup.AllFields, NeedsStrings: true,
+	})
+	slices.Sort(withStrings)
+	return removeFields(selection.Fields, withStrings), err
 }
 
 // applyKeepExamination lowers the floor of intact series. It deletes what they have below their former floor: that can only be

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // keepFixture applies commands to one replica. Its readings lie at the starts of days since the Unix epoch.
@@ -97,6 +99,42 @@ func TestLaterSelectorLowersOnlyTheFloorOfIntactSeries(t *testing.T) {
 			f.compactFiles()
 		}
 	}
+}
+
+func TestLaterSelectorLeavesTheFloorOfASeriesWithAnEarlierString(t *testing.T) {
+	for _, hasCompacted := range []bool{false, true} {
+		f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
+		f.writeReading("status", 5, row.StringValue([]byte("running")))
+		f.writeReading("status", 15, row.StringValue([]byte("running")))
+		f.writeReading("status", 16, row.IntValue(1))
+		f.applyCommand(EncodeRetention(10*segment.Day, math.MinInt64))
+		if hasCompacted {
+			f.compactFiles()
+		}
+		f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{"status"}}))
+		f.applyCommand(f.examineKeptSeries())
+		f.writeReading("status", 6, row.IntValue(1))
+		f.requireDays("status", 15, 16)
+	}
+}
+
+// A series whose strings have all expired, and whose numbers have not, cannot be told from one that has lost nothing.
+func TestKnownIssueLaterSelectorMissesStringsThatHaveAllExpired(t *testing.T) {
+	f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
+	f.writeReading("status", 5, row.StringValue([]byte("running")))
+	f.writeReading("status", 15, row.IntValue(1))
+	f.applyCommand(EncodeRetention(10*segment.Day, math.MinInt64))
+	f.compactFiles()
+	f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{"status"}}))
+	f.applyCommand(f.examineKeptSeries())
+	snapshot := f.Snapshot()
+	defer snapshot.Release()
+	source, _ := snapshot.Catalog().LookupSource(makeSourceKey("t0"))
+	var result error
+	if floor := snapshot.findReadingsFloor(source, 0); floor != 10*segment.Day {
+		result = fmt.Errorf("status has the floor %d, expected that of day 10", floor)
+	}
+	knownissue.ExpectFailure(t, result)
 }
 
 // A selector can make the time of a deleted batch writable again, so only the rollups floor ends its record.

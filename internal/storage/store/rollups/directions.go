@@ -95,6 +95,18 @@ func (d Directions) parseSelectors() ([][]*labels.Matcher, error) {
 	return append(declared, defaults...), errors.Join(err, defaultsErr)
 }
 
+// ParseWithNames returns the selectors of the series that queries treat as directions: the declared ones, and DefaultDirections.
+// The caller may modify the result.
+func (d Directions) ParseWithNames() ([][]*labels.Matcher, error) {
+	selectors, err := d.parseSelectors()
+	if err != nil {
+		return nil, err
+	}
+	selectors = selectors[:len(selectors)-1] // releasedDirections also matches series that are no angles.
+	selectors[len(selectors)-1] = slices.Clone(selectors[len(selectors)-1])
+	return selectors, nil
+}
+
 // parseDefaultDirections saves each job the milliseconds in which the case-insensitive expressions compile.
 var parseDefaultDirections = sync.OnceValues(func() ([][]*labels.Matcher, error) {
 	return directionsParser.ParseMetricSelectors([]string{DefaultDirections, releasedDirections})

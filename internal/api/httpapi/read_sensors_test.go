@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
+)
+
+// sensorCase expects figures for one day, or a refusal that contains a text.
+type sensorCase struct {
+	call, column string
+	expected     figures
+	refusal      string
+}
+
+func requireSensorCases(t *testing.T, cluster *querytest.Cluster, start int64, cases []sensorCase) {
+	t.Helper()
+	node := newAPINode(t, cluster, cachedRetention{floors: noFloors})
+	for _, test := range cases {
+		actual, refusal := newNativeForm(test.call, test.column).ask(node, start, start+daySeconds)
+		if !maps.Equal(actual, test.expected) || (refusal == "") != (test.refusal == "") || !strings.Contains(refusal, test.refusal) {
+			t.Errorf("%s = %v %s, expected %v %s", test.call, actual, refusal, test.expected, test.refusal)
+		}
+	}
+}
+
+func TestOtherSensorIsResolvedByFarmAndTurbine(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 4})
+	const start = historyStart
+	writeLine(cluster, "scada,farm=north,turbine=t1", start, "power", 1000)
+	writeLine(cluster, "scada,farm=south,turbine=t1", start, "power", 25)
+	writeLine(cluster, "scada,farm=south,turbine=t2", start, "power", 30)
+	writeLine(cluster, "plc,farm=north,turbine=t1,firmware=1", start-daySeconds, "status", 1, "limit", 1)
+	writeLine(cluster, "plc,farm=north,turbine=t1,firmware=2", start, "status", 0, "limit", 1)
+	writeLine(cluster, "plc,farm=north,turbine=t1,firmware=3", start+5, "limit", 1)
+	writeLine(cluster, "jobs,farm=north,turbine=t1", start, "until", formatEndTime(start+60))
+	requireSensorCases(t, cluster, start, []sensorCase{
+		{"aggregate?match[]=power&functions=sum&where=status == 0", "sum", figures{"north t1": 1000}, ""},
+		{"aggregate?match[]=power&functions=sum&where=status == 7", "sum", nil, ""},
+		{"aggregate?match[]=absent&functions=sum&where=Status == 0", "sum", nil, ""},
+		{"aggregate?match[]=power&functions=sum&where=limit == 1", "sum", nil, "ambiguous"},
+		{"aggregate?match[]=power&functions=sum&where=status == 0&where=Limit == 1", "sum", nil, `where names the sensor \"Limit\"`},
+		{`readings?match[]=power{farm="south"}&where=status == 0`, "", nil, `where names the sensor \"status\"`},
+		{"aggregate?match[]=power&bin_by=wind&bin_width=1&group_by=", "mean", nil, `bin_by names the sensor \"wind\"`},
+		{"states?match[]=status&end_field=until&time_zone=UTC", "seconds", nil, `end_field is \"until\"`},
+	})
+}
+
+func TestEventsAreUnitedByFarmAndTurbine(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 4})
+	const start = historyStart
+	writeLine(cluster, "events,farm=north,turbine=t1,code=1", start, "kind", "Stop", "category", "Forced", "end", formatEndTime(start+100))
+	writeLine(cluster, "events,farm=north,turbine=t1,code=2", start, "kind", "Stop", "end", formatEndTime(start+300))
+	writeLine(cluster, "events,farm=north,turbine=t1,code=3", start+2*daySeconds, "kind", "Stop", "category", "Forced")
+	writeLine(cluster, "events,farm=south,turbine=t1,code=1", start, "kind", "Stop", "end", formatEndTime(start+20))
+	writeLine(cluster, "events,farm=south,turbine=t2,code=1", start, "kind", "Stop", "end", formatEndTime(start+4))
+	writeLine(cluster, "events,turbine=t2,code=1", start, "kind", "Stop", "end", formatEndTime(start+5))
+	const call = "states?match[]=kind&end_field=end&group_by="
+	requireSensorCases(t, cluster, start, []sensorCase{
+		{call + `&time_zone=UTC&where=kind == "Stop"`, "seconds", figures{"Stop": 325}, ""},
+		{call + `&time_zone=UTC&where=category == "Forced"`, "seconds", figures{"Stop": 100}, ""},
+		{call + "&time_zone=UTC&step=month", "seconds", figures{"Stop": 325}, ""},
+		{call + "&time_zone=America/New_York&step=month&end_time_zone=UTC", "seconds", figures{"Stop": 325}, ""},
+		{call + "&time_zone=America/New_York&step=month", "seconds", nil, "end_time_zone"},
+		{"states?match[]=kind&max_gap=1h&end_time_zone=UTC", "seconds", nil, "end_time_zone needs end_field"},
+	})
+}
+
+func TestExpiredReadingThatCouldChangeAnAnalysisIsRefused(t *testing.T) {
+	const stops = "states?match[]=kind&end_field=end&time_zone=UTC&group_by="
+	const filtered = "readings?match[]=power&max_gap=3d&where="
+	for kept, cases := range map[string][]sensorCase{
+		"other": {
+			{stops, "seconds", nil, "could last into the range"},
+			{stops + `&max_gap=1d&where=kind == "Stop"`, "seconds", figures{"Stop": 600}, ""},
+			{filtered + "mode == 0", "", nil, "is not kept"},
+			{filtered + "status == 0", "", figures{"north t1": 1}, ""},
+		},
+		"kind": {{stops, "seconds", nil, "is not kept"}, {stops + "&max_gap=1d", "seconds", nil, "is not kept"}},
+		`{__name__=~"kind|end|mode"}`: {
+			{stops, "seconds", figures{"Stop": 600}, ""},
+			{stops + `&where=category == "Forced"`, "seconds", nil, "is not kept"},
+			{filtered + "mode == 0", "", figures{"north t1": 1}, ""},
+		},
+	} {
+		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+		cluster.ApplyEverywhere(store.EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{kept}}))
+		const start = historyFloor + daySeconds
+		for _, seconds := range []int64{historyFloor - 3600, historyFloor + 60, start} {
+			writeLine(cluster, "events,farm=north,turbine=t1", seconds, "kind", "Stop", "category", "Forced", "end", formatEndTime(seconds+600))
+			writeLine(cluster, "scada,farm=north,turbine=t1", seconds, "power", 1, "status", 0)
+		}
+		writeLine(cluster, "scada,farm=north,turbine=t1", historyFloor-3600, "mode", 0)
+		cluster.ApplyEverywhere(store.EncodeRetention(historyFloors.Readings, historyFloors.Rollups))
+		requireSensorCases(t, cluster, start, cases)
+	}
+}
+
+func TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired(t *testing.T) {
+	node := newAPINode(t, newHistoryCluster(t, 0, true, "power"), cachedRetention{floors: historyFloors, hasKeep: true})
+	for statement, isRefused := range map[string]bool{
+		"power FROM scada WHERE status = 0": true, "power FROM scada WHERE status = 0 OR turbine = 't1'": true,
+		"wind_speed FROM scada WHERE status = 0": false, "power FROM scada WHERE power > 0 AND turbine = 't1'": false,
+	} {
+		if refusal := node.fetchAnswer("/query?q=SELECT "+statement, new(any)); strings.Contains(refusal, "only rollups") != isRefused {
+			t.Errorf("SELECT %s has the refusal %q, expected one: %v", statement, refusal, isRefused)
+		}
+	}
+}
+
+func TestStepsOfADirectionHaveACircularMean(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	directions, err := store.NewDirections([]string{"vane"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster.ApplyEverywhere(store.EncodeDirections(directions))
+	for index := range 40 {
+		degrees := []int{350, 6}[index%2]
+		writeLine(cluster, "scada,turbine=t1", historyStart+int64(30*index),
+			"power", 1, "wind_direction", degrees, "vane", degrees, "yaw_motor_current", degrees, "heading", []int{-100, -80}[index%2])
+	}
+	const call = "aggregate?match[]=power&functions=count&step=10m&bin_width=30&bin_by="
+	cases := []sensorCase{
+		{call + "wind_direction", "count", figures{"t1 bin 0": 2}, ""},
+		{call + "vane", "count", figures{"t1 bin 0": 2}, ""},
+		{call + "heading", "count", figures{"t1 bin -90": 2}, ""},
+		{call + "yaw_motor_current", "count", figures{"t1 bin 180": 2}, ""},
+		{"aggregate?match[]=wind_direction&functions=max&step=10m&bin_width=1&bin_by=power", "max", figures{"t1 bin 1": 358}, ""},
+	}
+	requireSensorCases(t, cluster, historyStart, cases)
+	cluster.Compact()
+	cluster.ApplyEverywhere(store.EncodeRetention(historyFloors.Readings, historyFloors.Rollups))
+	cluster.Compact()
+	requireSensorCases(t, cluster, historyStart, cases)
+}

@@ -1,0 +1,35 @@
+package simulation
+
+const equivalenceTest = "api/httpapi.TestEveryWayToAnAnswerAgrees"
+
+// answerMutants each make the answer to a query depend on the way in which it is asked.
+var answerMutants = []mutant{
+	{"answer of a held snapshot comes from a later window", equivalenceTest, false, []substitution{
+		{"query/exec/aggregator.go", " && !task.isHeld", ""},
+	}},
+	{"answer of InfluxQL rests on the floors of its node", equivalenceTest, false, []substitution{
+		{"query/plan/plan.go", "(p.IsPromQL() || p.NeedsAllReadings)", "p.IsPromQL()"},
+	}},
+	{"answer ignores the floor in the lookback of a condition", equivalenceTest, false, []substitution{
+		{"query/aggregate/sensors.go", "times, int64(j.aggregation.MaxGap))", "times, 0)"},
+	}},
+	{"answer ignores expired events", equivalenceTest, false, []substitution{
+		{"query/aggregate/events.go", "CheckReadingsRetained(c.floors, starts)", "CheckReadingsRetained(c.floors, segment.Intersect(starts, c.plan.Range))"},
+	}},
+	{"answer takes a sensor of another farm", equivalenceTest, false, []substitution{
+		{"query/aggregate/sensors.go", "string(name) == j.aggregation.FarmKey", "false"},
+	}},
+	{"answer takes another inverter's sensor for a silent one", equivalenceTest, false, []substitution{
+		{"query/aggregate/sensors.go", "if own.Fields != nil {", `if own.Fields != nil && len(row.FindLabel(j.catalog.SourceKey(source), "inverter")) == 0 {`},
+		{"query/aggregate/sensors.go", "if distance > leastDistance ||", "if candidate.Source == source || distance > leastDistance ||"},
+	}},
+	{"answer has the arithmetic mean of a direction", equivalenceTest, false, []substitution{
+		{"query/aggregate/means.go", "m.isDirection && m.open.Count > 1", "false"},
+	}},
+	{"answer reads the ends of events in the zone of its months", equivalenceTest, false, []substitution{
+		{"query/aggregate/plan.go", "loadZone(aggregation.EndZone)", "location, nil"},
+	}},
+	{"answer of InfluxQL ends at a staleness marker", equivalenceTest, false, []substitution{
+		{"api/influxapi/latest.go", "case timestamp > times.Min:", "case false:"},
+	}},
+}
