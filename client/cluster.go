@@ -46,6 +46,8 @@ type cluster struct {
 	isSelectionUnsaved bool             // Guarded by handshake.
 	saveSelection      func(clusterSelection) error
 	confirmationTime   atomic.Pointer[time.Time] // When to ask the URLs again; nil if that is not pending.
+	// polledAt is when the latest pollSeeds ended, and pollStartedAt when the running one began; nil for none.
+	polledAt, pollStartedAt atomic.Pointer[time.Time]
 
 	view         atomic.Pointer[leaderView]
 	isRefreshing atomic.Bool
@@ -89,16 +91,28 @@ func newCluster(config *Config) (*cluster, error) {
 	return c, nil
 }
 
-// selectNode returns a random node that is up and is not avoided, preferring the
-// configured URLs, or failing that any configured URL.
+// selectNode returns a random node that is up and is not avoided, preferring the configured URLs, or failing that any configured URL.
+// A node that has recently been unavailable may be cut off from its peers, so such nodes come last, and take turns.
 func (c *cluster) selectNode(avoided *node) *node {
+	var selected *node
+	var selectedAt time.Time
 	for _, candidates := range [...][]*node{c.seeds, c.view.Load().nodes} {
 		first := rand.IntN(len(candidates))
 		for offset := range candidates {
-			if candidate := candidates[(first+offset)%len(candidates)]; candidate != avoided && c.isUsable(candidate) {
+			candidate := candidates[(first+offset)%len(candidates)]
+			if candidate == avoided || !c.isUsable(candidate) {
+				continue
+			}
+			unavailableAt := candidate.unavailableAt.Load()
+			if !isWithin(unavailableAt, unavailablePeriod) {
 				return candidate
+			} else if selected == nil || unavailableAt.Before(selectedAt) {
+				selected, selectedAt = candidate, *unavailableAt
 			}
 		}
+	}
+	if selected != nil {
+		return selected
 	}
 	if avoided != nil && avoided.isUp.Load() {
 		return avoided

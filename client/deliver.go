@@ -162,6 +162,8 @@ func deliverRows(plan *deliveryPlan) (refused []RefusedRow, err error) {
 		case c.ctx.Err() != nil:
 		case errors.Is(err, errClusterChanged), c.isPermanent(err) && !d.isUncertain.Load():
 			return nil, err
+		case isScopeRefusal(err) && len(d.parts) == 0: // The scope refuses the routes, so no attempt under it has sent a row.
+			return nil, err
 		case err != nil:
 			c.reportAttempt(err)
 			c.cluster.refreshLeaders(leaderRefreshAfterFailure)
@@ -175,7 +177,8 @@ func deliverRows(plan *deliveryPlan) (refused []RefusedRow, err error) {
 }
 
 // isPermanent reports whether a retry would get err again. A spool also outlasts
-// refused credentials and wrong addresses, which an operator can correct.
+// refused credentials and wrong addresses, which an operator can correct. They concern every batch,
+// whereas a batch outside the token's scope would keep the others from being sent.
 func (c *Client) isPermanent(err error) bool {
 	refusal, ok := errors.AsType[*StatusError](err)
 	if !ok {
@@ -185,7 +188,13 @@ func (c *Client) isPermanent(err error) bool {
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge:
 		return c.spool == nil || refusal.Code != ""
 	}
-	return c.spool == nil && isFinalStatus(refusal.StatusCode)
+	return c.spool == nil && isFinalStatus(refusal.StatusCode) || isScopeRefusal(refusal)
+}
+
+// isScopeRefusal reports whether a node has accepted the token, and refused rows that are outside its scope.
+func isScopeRefusal(err error) bool {
+	refusal, ok := errors.AsType[*StatusError](err)
+	return ok && refusal.StatusCode == http.StatusForbidden && strings.Contains(refusal.Message, binarywrite.ScopeRefusalSuffix)
 }
 
 // waitBeforeRetry sleeps for a random time that doubles with failureCount, from about 10 ms to 2 s.
@@ -201,6 +210,7 @@ func waitBeforeRetry(ctx context.Context, failureCount int) bool {
 
 // runAttempt sends each unfinished part once.
 func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
+	d.client.cluster.renewSelection()
 	current, err := d.client.cluster.openSession(d.client.ctx)
 	if err != nil {
 		return false, err
@@ -276,6 +286,9 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 			continue
 		}
 		p.applyResult(&results[index], d.session)
+		if results[index].Outcome == binarywrite.Unavailable {
+			target.markUnavailable()
+		}
 		// With refused rows the shard may have stored the others, so the refusal of the next request proves nothing about them.
 		if outcome := results[index].Outcome; outcome == binarywrite.Unavailable || outcome == binarywrite.RowsRefused && !p.isFinished {
 			d.isUncertain.Store(true)

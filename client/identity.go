@@ -31,6 +31,10 @@ const (
 	maxWitnessCount = 16
 	// confirmationInterval is how often a client in use asks the URLs again, until a majority has named one cluster and the spool has its ID.
 	confirmationInterval = 2 * time.Second
+	// maxSelectionAge is the age of the URLs' answers up to which a write may bypass them. They are renewed from confirmationInterval on.
+	maxSelectionAge = 3 * time.Second
+	// maxPollWait is how long after its start a poll of the URLs delays writes.
+	maxPollWait = suspicionDelay + pingMargin
 )
 
 // clusterSelection is the client's cluster. A spool keeps it as JSON.
@@ -56,17 +60,43 @@ func (c *cluster) openSession(ctx context.Context) (*session, error) {
 	}
 }
 
+// renewSelection precedes a write. A write to an advertised address would not notice that the URLs have moved to a restored cluster,
+// and the abandoned one would acknowledge it. URLs that do not answer leave the selection as it is.
+func (c *cluster) renewSelection() {
+	polledAt := c.polledAt.Load()
+	if len(c.view.Load().nodes) == len(c.seeds) || isWithin(polledAt, confirmationInterval) {
+		return
+	}
+	wait := maxPollWait
+	if startedAt := c.pollStartedAt.Load(); startedAt != nil {
+		wait -= time.Since(*startedAt)
+	}
+	if wait <= 0 {
+		return
+	}
+	if finished := c.handshake.DoChan("", c.updateSession); !isWithin(polledAt, maxSelectionAge) {
+		select {
+		case <-finished:
+		case <-time.After(wait):
+		}
+	}
+}
+
 // noteOtherCluster stops the use of target. If that is one of the URLs, it checks in the background whether they have all moved.
 func (c *cluster) noteOtherCluster(target *node) {
 	target.isUp.Store(false)
 	if slices.Contains(c.seeds, target) {
+		c.polledAt.Store(nil)
 		c.handshake.DoChan("", c.updateSession)
 	}
 }
 
 // updateSession runs under c.handshake. It keeps the session, with its cached IDs, unless the URLs select another cluster.
 func (c *cluster) updateSession() (any, error) {
+	c.pollStartedAt.Store(new(time.Now()))
 	defer func() {
+		c.polledAt.Store(new(time.Now()))
+		c.pollStartedAt.Store(nil)
 		if !c.selection.IsConfirmed || c.isSelectionUnsaved {
 			c.confirmationTime.Store(new(time.Now().Add(confirmationInterval)))
 		}

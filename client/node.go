@@ -27,6 +27,8 @@ const (
 	// A node that is down is pinged at most once per probeInterval, for at most probeTimeout.
 	probeInterval = time.Second
 	probeTimeout  = 5 * time.Second
+	// unavailablePeriod is how long other nodes are preferred to one that could not serve a request.
+	unavailablePeriod = 30 * time.Second
 
 	pingPath = "/ping"
 )
@@ -39,6 +41,15 @@ type node struct {
 	diagnosis singleflight.Group
 	// isRefusing means that its latest answer was a final status without binarywrite.ClusterHeader.
 	isRefusing atomic.Bool
+	// unavailableAt is when it last answered that the cluster, or a shard, is unavailable; nil for never.
+	unavailableAt atomic.Pointer[time.Time]
+}
+
+func (n *node) markUnavailable() { n.unavailableAt.Store(new(time.Now())) }
+
+// isWithin reports whether event, unless it is nil, is less than period ago.
+func isWithin(event *time.Time, period time.Duration) bool {
+	return event != nil && time.Since(*event) < period
 }
 
 // StatusError is an HTTP response that reports a failure.
@@ -75,8 +86,11 @@ func (c *cluster) call(parent context.Context, target *node, request call, consu
 	watchdog.Stop()
 	stopWaiting()
 	if err != nil {
-		if _, answered := errors.AsType[*StatusError](err); !answered && !errors.Is(parent.Err(), context.Canceled) {
+		refusal, answered := errors.AsType[*StatusError](err)
+		if !answered && !errors.Is(parent.Err(), context.Canceled) {
 			target.isUp.Store(false)
+		} else if answered && refusal.StatusCode >= http.StatusInternalServerError {
+			target.markUnavailable()
 		}
 		return err
 	}

@@ -72,7 +72,7 @@ func (d *delivery) handleRefusal(target *node, parts []*part, refusal *StatusErr
 		for _, p := range parts {
 			p.isFinished = true
 		}
-	case !isTooLarge && refusal.StatusCode != http.StatusBadRequest: // A cancellation would be refused too.
+	case !isTooLarge && refusal.StatusCode != http.StatusBadRequest && !isScopeRefusal(refusal): // A cancellation would be refused too.
 	default:
 		d.cancelParts(target, parts, refusal, maySplit)
 	}
