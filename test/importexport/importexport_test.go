@@ -464,8 +464,8 @@ func TestImportAndWriteGiveTheSameSeries(t *testing.T) {
 	f.runCommand("export", all, "-o", "export.lp")
 	f.writeFile("dump.lp", "# CONTEXT-DATABASE:d\n# CONTEXT-RETENTION-POLICY:raw\n"+lines)
 	f.writeFile("m.csv", "time,_bucket,turbine,\u2126\n1700000000,d/raw,o\u0308,1\n")
-	for _, name := range []string{"export.lp", "dump.lp", "m.csv"} {
-		f.runCommand("import", name)
+	for _, name := range []string{"export.lp", "dump.lp --default-retention-policy autogen", "m.csv"} {
+		f.runCommand(strings.Fields("import " + name)...)
 		if actual := f.runCommand("export", all); actual != expected {
 			t.Errorf("after importing %s: actual\n%q\nexpected\n%q", name, actual, expected)
 		}

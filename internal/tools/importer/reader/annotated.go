@@ -54,7 +54,7 @@ func openAnnotated(in *input, options *Options) (*File, error) {
 		return nil, err
 	}
 	for _, name := range slices.Concat(options.Tags, options.Ignore, slices.Sorted(maps.Keys(options.Rename))) {
-		if !source.headers[name] {
+		if !source.headers[name] && !slices.Contains(options.optionalColumns, name) {
 			return nil, fmt.Errorf("--tags, --ignore or --rename names the column %q, which no table has", name)
 		}
 	}
@@ -79,7 +79,7 @@ func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 				if syntaxErr != nil {
 					err = sink.rejectRow(line, syntaxErr)
 				} else {
-					err = parser.parseRecord(line, scanner.cells)
+					err = parser.parseRecord(line, scanner.cells, slices.Contains(scanner.quotedColumns, len(scanner.cells)-1))
 				}
 				return err == nil
 			})
@@ -102,6 +102,7 @@ type annotatedParser struct {
 	// cutTimes is shared by the tables whose times have the same #datatype, and so the same spelling.
 	cutTimes       *cutTimeDetector
 	cutTimesByType map[string]*cutTimeDetector
+	cutCells       cutCellDetector
 	// impliedTags holds the columns of a Flux result that are tags although no annotation says so, and previous the cells of the last row.
 	impliedTags []int
 	previous    []string
@@ -110,7 +111,7 @@ type annotatedParser struct {
 	resultName                string
 }
 
-func (p *annotatedParser) parseRecord(line int64, cells []row.Value) error {
+func (p *annotatedParser) parseRecord(line int64, cells []row.Value, isLastCellQuoted bool) error {
 	match := annotationPattern.FindSubmatch(cells[0].Text)
 	isFluxHeader := findResultColumn(formatTexts(cells[:min(len(cells), 3)])) >= 0
 	switch {
@@ -144,6 +145,10 @@ func (p *annotatedParser) parseRecord(line int64, cells []row.Value) error {
 			if p.cutTimes.findCutLine(p.input.unterminatedLine.Load()) == line {
 				return p.sink.rejectRow(line, errCutTime)
 			}
+		} else if text := trimCell(cells[len(cells)-1].Text); line != p.input.unterminatedLine.Load() {
+			p.cutCells.addCell(text)
+		} else if !isLastCellQuoted && p.converter.columns[len(cells)-1].role != roleIgnored && p.cutCells.isCut(text) {
+			return p.sink.rejectRow(line, errCutCell)
 		}
 		if err := p.checkRow(line, cells); err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
@@ -241,7 +246,7 @@ func (p *annotatedParser) beginTable(headers []string) error {
 	if slices.ContainsFunc(p.annotations["datatype"], isRoleType) {
 		p.resultColumn = -1
 	}
-	p.impliedTags, p.previous = nil, nil
+	p.impliedTags, p.previous, p.cutCells = nil, nil, cutCellDetector{}
 	for index, header := range headers {
 		p.headers[header] = true
 		current, err := p.planColumn(index, headers)

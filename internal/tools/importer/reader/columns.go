@@ -71,6 +71,7 @@ type column struct {
 	// plainName is name if a cell of digits, or a typed number other than NaN, needs no further check, and otherwise nil.
 	plainName []byte
 	columnSurvey
+	times *timeFormat // Set by planTimeFields.
 
 	typeName         []byte // For parseExportValue.
 	hasQuotedCodes   bool   // The cells are identifiers such as "0010".
@@ -125,11 +126,12 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 	}
 	steps := []func() error{
 		p.applyIgnored, p.surveyColumns, p.markEmptyColumns, p.selectTimeColumn, p.planTimes, p.checkPreamble, p.selectLongColumns, p.applyDeclaredTypes,
-		p.selectTags, p.applySchemaTypes, p.selectValueRoles, p.planNumbers, p.applyRenames, p.assignNames, p.checkFieldSuffixes,
+		p.selectTags, p.applySchemaTypes, p.selectValueRoles, p.planNumbers, p.applyRenames, p.assignNames, p.checkFieldSuffixes, p.planTimeFields,
 	}
 	if s.isExport {
 		steps = []func() error{p.applyIgnored, p.assignExportRoles, p.surveyColumns, p.checkRowNumbers, p.checkWideValues, p.planTimes, p.selectTags, p.applyRenames, p.assignNames, p.checkFieldSuffixes}
 	}
+	p.omitAbsentColumns()
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err
@@ -164,17 +166,24 @@ func (s *sample) nameColumn(index int) string {
 
 func formatColumnNumber(index int) string { return fmt.Sprint("column_", index+1) }
 
-// findColumn returns the index of the column that a flag names, by its name or like column_3. Letter case and punctuation matter only to break a tie.
-func (p *planner) findColumn(flag, name string) (int, error) {
+// listMatchingColumns returns the columns that a flag names, by their name or like column_3. Letter case and punctuation matter only to break a tie.
+func (p *planner) listMatchingColumns(name string) (indexes []int) {
 	if index := slices.Index(p.sample.names, name); index >= 0 {
-		return index, nil
+		return []int{index}
 	}
-	var indexes []int
 	for index, header := range p.sample.names {
-		if simplifyName(header) == simplifyName(name) || formatColumnNumber(index) == name {
+		isPosition := formatColumnNumber(index) == name
+		hasRival := p.options.Schema.hasRivalEntry(name, header) && (!isPosition || p.nameColumn(index) != name)
+		if (isPosition || simplifyName(header) == simplifyName(name)) && !hasRival {
 			indexes = append(indexes, index)
 		}
 	}
+	return indexes
+}
+
+// findColumn fails unless listMatchingColumns gives one column.
+func (p *planner) findColumn(flag, name string) (int, error) {
+	indexes := p.listMatchingColumns(name)
 	if len(indexes) > 1 {
 		return 0, fmt.Errorf("%s names the column %q, which matches %s", flag, name, p.listHeaders(indexes))
 	}
@@ -227,7 +236,9 @@ func (p *planner) applyIgnored() error {
 		return err
 	}
 	for _, index := range p.listColumns(roleUndecided) {
-		if p.isTyped && p.sample.types[index].isUnsupported {
+		if (p.isExport || slices.Contains(p.sample.names, row.MeasurementLabel)) && p.sample.isPandasRowNumber(index) {
+			p.columns[index].role = roleIgnored
+		} else if p.isTyped && p.sample.types[index].isUnsupported {
 			return fmt.Errorf("column %q has a nested or unsupported type; skip it with --ignore", p.columns[index].header)
 		}
 	}
@@ -416,11 +427,16 @@ func (p *planner) planNumbers() (err error) {
 }
 
 func (p *planner) applyRenames() error {
+	earlierByIndex := map[int]string{}
 	for _, header := range slices.Sorted(maps.Keys(p.options.Rename)) {
 		index, err := p.findColumn("--rename", header)
 		if err != nil {
 			return err
 		}
+		if earlier, found := earlierByIndex[index]; found {
+			return fmt.Errorf("--rename names the columns %q and %q, but the file has only %q", earlier, header, p.columns[index].header)
+		}
+		earlierByIndex[index] = header
 		if role := p.columns[index].role; role != roleTag && role < roleNumber {
 			return fmt.Errorf("--rename names the column %q, which is neither a tag nor a field", header)
 		}

@@ -152,7 +152,7 @@ func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
 		case err != nil:
 			fatal = sink.rejectRow(line, err)
 		case line == s.table.cutLine:
-			fatal = sink.rejectRow(line, errCutTime)
+			fatal = sink.rejectRow(line, s.table.cutErr)
 		default:
 			converter.quotedCodeColumns = scanner.quotedCodeColumns
 			fatal = converter.convertRecord(line, scanner.cells)

@@ -30,8 +30,17 @@ func (s *sample) omitListedLabels(options *Options) *Options {
 
 // isResultColumn reports whether package format has such a column besides the labels and the timestamp.
 func isResultColumn(name string) bool {
-	return slices.Contains([]string{"value", "type", "end", "value_float", "value_int", "value_uint", "value_bool", "value_string"}, name) ||
-		slices.Contains(aggregate.ListFunctionNames(), name)
+	return slices.Contains([]string{"value", "type", "end", "value_float", "value_int", "value_uint", "value_bool", "value_string"}, name) || isFunctionName(name)
+}
+
+func isFunctionName(name string) bool {
+	_, err := aggregate.ParseFunction(name)
+	return err == nil
+}
+
+// isPandasRowNumber reports whether the column at index holds the row numbers that pandas adds to a Parquet file after it has filtered or sorted the rows.
+func (s *sample) isPandasRowNumber(index int) bool {
+	return s.names[index] == "__index_level_0__" && s.types != nil && s.types[index].integerFactor == 1 && !s.types[index].isTimestamp
 }
 
 // splitExportHeader returns the names before and after the timestamp, or nil for both.
@@ -54,7 +63,9 @@ func (s *sample) hasWideColumnOrder() bool {
 func resemblesExport(names []string) bool {
 	labels, values := splitExportHeader(names)
 	isOtherColumn := func(name string) bool {
-		return !slices.ContainsFunc(aggregate.ListFunctionNames(), func(function string) bool { return name == function || strings.HasSuffix(name, "_"+function) })
+		suffix := name[strings.LastIndexByte(name, '_')+1:]
+		isPercentile := isFunctionName(suffix) && len(suffix) >= len("p50") // A name like p1 is more often a pressure.
+		return !isPercentile && !slices.ContainsFunc(aggregate.ListFunctionNames(), func(function string) bool { return name == function || strings.HasSuffix(name, "_"+function) })
 	}
 	return slices.Contains(labels, row.MeasurementLabel) || slices.Contains(labels, row.FieldLabel) || values != nil && !slices.ContainsFunc(values, isOtherColumn)
 }

@@ -10,6 +10,10 @@ import (
 
 // isIgnoringFlag reports whether the file's layout has no use for a flag of listSyntaxFlags.
 func (f *File) isIgnoringFlag(flag string) bool {
+	if flag == "--default-retention-policy" {
+		source, isLineProtocol := f.source.(*lineSource)
+		return !isLineProtocol || len(source.policies) == 0
+	}
 	switch source := f.source.(type) {
 	case *lineSource:
 		return flag != "--encoding" && flag != "--precision" && (flag != "--time-zone" || source.options.TimeZone != "UTC")
@@ -58,6 +62,8 @@ func (o *Options) listSyntaxFlags() []string {
 		"--time-layout":    o.TimeLayout != "",
 		"--field-column":   o.FieldColumn != "",
 		"--value-column":   o.ValueColumn != "",
+
+		"--default-retention-policy": o.DefaultPolicy != "",
 	} {
 		if isGiven {
 			flags = append(flags, flag)

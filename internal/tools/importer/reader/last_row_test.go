@@ -55,7 +55,7 @@ func TestAnnotatedTablesWithOtherLayoutsAreNoEvidenceOfACut(t *testing.T) {
 // A file that ends within a value, a name or a fraction has the bytes of a complete one.
 func TestGrowingOmitsAnUnterminatedRow(t *testing.T) {
 	for _, content := range []string{
-		"time,power\n1704067200,1523.4\n1704067800,15",
+		"time,power\n1704067200,1523\n1704067800,15",
 		"time,power,turbine\r\n1704067200,1.5,t1\r\n1704067800,2.5,t1",
 		"turbine,power,time\nt1,1.5,1704067200.5\nt1,2.5,1704067800.1",
 		"# comment\nm power=1.5 1704067200000000000\nm power=2.5 1704067800000000000",

@@ -121,6 +121,8 @@ type lineSource struct {
 	times   timeFormat
 	options *Options
 	cutLine int64 // The line of a last row whose time may be cut, or 0.
+	// visitTasks fills policies.
+	policies dumpPolicies
 	// usesDecoderOnly lets a test compare addPlainFields with the decoder.
 	usesDecoderOnly bool
 }
@@ -128,9 +130,9 @@ type lineSource struct {
 func openLineProtocol(in *input, options *Options) (*File, error) {
 	if options.Tags != nil || options.Ignore != nil || options.Strings != nil || options.Numbers != nil || options.Missing != nil || len(options.Rename) > 0 ||
 		options.Measurement != "" || options.Precision == spreadsheetUnit {
-		return nil, errors.New("this is line protocol, to which only --encoding, --precision, --bucket and --add-tag apply")
+		return nil, errors.New("this is line protocol, to which only --encoding, --precision, --bucket, --default-retention-policy and --add-tag apply")
 	}
-	source := &lineSource{input: in, options: options, times: timeFormat{unit: time.Nanosecond}}
+	source := &lineSource{input: in, options: options, policies: dumpPolicies{}, times: timeFormat{unit: time.Nanosecond}}
 	opened := &File{schema: newSchema("line", options), input: in, source: source}
 	var units unitEvidence
 	var cutTimes cutTimeDetector
@@ -142,7 +144,7 @@ func openLineProtocol(in *input, options *Options) (*File, error) {
 			units.addTimestamp(line, text, float64(timestamp))
 		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, source.policies.checkDefault(options.DefaultPolicy)); err != nil {
 		return nil, err
 	}
 	source.cutLine = cutTimes.findCutLine(in.unterminatedLine.Load())
@@ -204,6 +206,9 @@ func (c *dumpContext) applyComment(comment []byte) bool {
 
 func (s *lineSource) listDefaultLabels(context dumpContext) []row.Label {
 	options := *s.options
+	if context.retentionPolicy == options.DefaultPolicy {
+		context.retentionPolicy = ""
+	}
 	options.Bucket = row.FormatBucket(cmp.Or(options.Bucket, context.database), context.retentionPolicy)
 	return options.listDefaultLabels("")
 }
@@ -218,8 +223,13 @@ func (s *lineSource) visitTasks(yield func(task) bool) error {
 				if text[0] == '#' && context.applyComment(text) && s.options.Bucket != "" && previous != "" && previous != context.database {
 					err = fmt.Errorf("line %d starts the database %.64q after %.64q, and --bucket would merge them; omit it", line, context.database, previous)
 				}
+				if text[0] != '#' {
+					s.policies.addContext(context)
+				}
 				return err == nil
 			})
+		} else {
+			s.policies.addContext(context)
 		}
 		return func(part chunk, sink *rowSink) error { return s.parseChunk(part, initial, sink) }, err
 	}

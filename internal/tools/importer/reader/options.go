@@ -34,6 +34,7 @@ type Options struct {
 	TimeLayout    string   `group:"Time" placeholder:"LAYOUT" help:"Go time layout for other spellings, such as 2006010215."`
 
 	Bucket           string            `group:"Series" help:"Bucket of the rows that name none. It replaces the database of an InfluxDB dump."`
+	DefaultPolicy    string            `group:"Series" name:"default-retention-policy" placeholder:"NAME" help:"Default retention policy of the database in an InfluxDB 1 dump. Its rows go to the bucket of writes that name no policy."`
 	Measurement      string            `group:"Series" help:"Measurement of the table rows that name none (default: the file name without its extension, unless the series exist under another measurement). --measurement '' gives none."`
 	OmitsMeasurement bool              `kong:"-"` // --measurement is given, and empty.
 	Tags             []string          `group:"Series" placeholder:"COLUMN" help:"Columns that identify a source (default: detected). --tags '' selects none."`
@@ -52,6 +53,8 @@ type Options struct {
 	overridesStatedZone bool
 	// isDateOrderFromSchema says that no flag gives DateOrder, so a file that proves the opposite order stops the import.
 	isDateOrderFromSchema bool
+	// optionalColumns holds the fields and ignored columns that Schema alone has put into Ignore, Numbers, Strings or Rename. A file may lack them.
+	optionalColumns []string
 }
 
 const (

@@ -200,7 +200,7 @@ func openParquet(in *input, options *Options) (_ *File, err error) {
 	}
 	start.isExport = slices.Contains(start.names, exportTimeColumn) && (hasLayout || slices.Contains(start.names, row.FieldLabel))
 	for index, name := range start.names { // Another program may have kept the key and added columns.
-		start.isExport = start.isExport && (source.types[index].isText || name == exportTimeColumn || isResultColumn(name))
+		start.isExport = start.isExport && (source.types[index].isText || name == exportTimeColumn || isResultColumn(name) || start.isPandasRowNumber(index))
 	}
 	if version == format.ParquetWideLayout {
 		start.isTypedWide = start.hasWideColumnOrder()

@@ -141,9 +141,12 @@ func (p *planner) profileRows() (*keyProfile, error) {
 	var times timeCheck
 	var fatal error
 	var cutTimes cutTimeDetector
+	cutCells := map[string]*cutCellDetector{} // By the field name of a long table.
+	lastColumn := len(p.columns) - 1
 	lastTimeColumn := max(p.timeColumn, p.clockColumn)
 	mayEndInTime := !p.isTyped && !slices.ContainsFunc(p.columns[lastTimeColumn+1:], func(later column) bool { return later.role != roleEmpty })
-	texts := textLineCheck{planner: p, parser: parser}
+	mayEndInCell := !p.isTyped && lastColumn > lastTimeColumn && p.columns[lastColumn].role != roleIgnored
+	texts := textLineCheck{planner: p, parser: parser, seriesColumns: seriesColumns}
 	needsProfile := (p.options.Tags == nil || p.mayLackClockColumn()) && !p.isExport
 	visitRecords := p.sample.visitRecords
 	if p.isTyped && !needsProfile && !p.hasEmptyColumns {
@@ -164,7 +167,7 @@ func (p *planner) profileRows() (*keyProfile, error) {
 			}
 			isUndelimited := len(cells) == lastTimeColumn+1 && !slices.Contains(quotedColumns, lastTimeColumn)
 			if isUndelimited && cutTimes.findCutLine(p.input.unterminatedLine.Load()) == line {
-				p.cutLine = line
+				p.cutLine, p.cutErr = line, errCutTime
 				return true // A time that has lost its offset must not ask for a zone.
 			}
 			times.addResult(line, err)
@@ -175,8 +178,25 @@ func (p *planner) profileRows() (*keyProfile, error) {
 			}
 			return fatal == nil
 		}
-		if fatal = texts.addDataRow(); fatal != nil {
+		if fatal = texts.addDataRow(timestamp); fatal != nil {
 			return false
+		}
+		if mayEndInCell && len(cells) == len(p.columns) {
+			var fieldName []byte
+			if p.fieldColumn >= 0 && p.fieldColumn != lastColumn {
+				fieldName = cells[p.fieldColumn].Text
+			}
+			detector := cutCells[string(fieldName)]
+			if detector == nil {
+				detector = &cutCellDetector{}
+				cutCells[string(fieldName)] = detector
+			}
+			if text := trimCell(cells[lastColumn].Text); line != p.input.unterminatedLine.Load() {
+				detector.addCell(text)
+			} else if !slices.Contains(quotedColumns, lastColumn) && detector.isCut(text) {
+				p.cutLine, p.cutErr = line, errCutCell
+				return true
+			}
 		}
 		seriesName = seriesName[:0]
 		for _, index := range seriesColumns {

@@ -29,7 +29,8 @@ type Schema struct {
 	Precision           string `json:"precision,omitempty"`
 	TimeLayout          string `json:"time_layout,omitempty"`
 
-	Bucket string `json:"bucket,omitempty"`
+	Bucket        string `json:"bucket,omitempty"`
+	DefaultPolicy string `json:"default_retention_policy,omitempty"`
 	// Measurement is nil for the file's name, and empty for none.
 	Measurement *string           `json:"measurement,omitempty"`
 	AddTags     map[string]string `json:"add_tags,omitempty"`
@@ -117,6 +118,33 @@ func (s *Schema) listNames(role string) (names []string) {
 	return names
 }
 
+// listsColumn is false for a nil s.
+func (s *Schema) listsColumn(name string) bool {
+	return s != nil && slices.ContainsFunc(s.Columns, func(listed ColumnSchema) bool { return listed.Name == name })
+}
+
+// hasRivalEntry reports whether the entry name must not match the differently spelled header,
+// because another entry fits that header too, as Temp_11 does beside Temp_1_1.
+func (s *Schema) hasRivalEntry(name, header string) bool {
+	return s.listsColumn(name) && slices.ContainsFunc(s.Columns, func(other ColumnSchema) bool {
+		return other.Name != name && simplifyName(other.Name) == simplifyName(header)
+	})
+}
+
+// omitAbsentColumns removes the schema's entries for the optional columns that the table lacks.
+func (p *planner) omitAbsentColumns() {
+	isAbsent := func(name string) bool {
+		return slices.Contains(p.options.optionalColumns, name) && len(p.listMatchingColumns(name)) == 0
+	}
+	options := *p.options
+	for _, names := range []*[]string{&options.Ignore, &options.Numbers, &options.Strings} {
+		*names = slices.DeleteFunc(slices.Clone(*names), isAbsent)
+	}
+	options.Rename = maps.Clone(options.Rename)
+	maps.DeleteFunc(options.Rename, func(name, _ string) bool { return isAbsent(name) })
+	p.options = &options
+}
+
 // listsAllColumns is false for a nil s.
 func (s *Schema) listsAllColumns() bool { return s != nil && s.listNames(schemaTime) != nil }
 
@@ -131,6 +159,7 @@ func (o Options) applySchema() (*Options, error) {
 	for flag, value := range map[*string]string{
 		&o.Format: s.Format, &o.Encoding: s.Encoding, &o.Separator: s.Separator, &o.Decimal: s.Decimal, &o.TimeZone: s.TimeZone,
 		&o.DateOrder: s.DateOrder, &o.AmbiguousTime: s.AmbiguousTime, &o.Precision: s.Precision, &o.TimeLayout: s.TimeLayout, &o.Bucket: s.Bucket,
+		&o.DefaultPolicy: s.DefaultPolicy,
 	} {
 		*flag = cmp.Or(*flag, value)
 	}
@@ -157,7 +186,9 @@ func (o Options) applySchema() (*Options, error) {
 // applySchemaColumns turns the roles into flags. The planner applies the rest of each ColumnSchema.
 func (o *Options) applySchemaColumns() {
 	isAmong := func(names []string, name string) bool {
-		return slices.ContainsFunc(names, func(other string) bool { return simplifyName(other) == simplifyName(name) })
+		return slices.ContainsFunc(names, func(other string) bool {
+			return other == name || simplifyName(other) == simplifyName(name) && !o.Schema.listsColumn(other)
+		})
 	}
 	flagged := slices.Concat(o.TimeColumns, o.Tags, o.Strings, o.Numbers, o.Ignore, []string{o.FieldColumn, o.ValueColumn})
 	renamed := slices.Collect(maps.Keys(o.Rename))
@@ -170,6 +201,9 @@ func (o *Options) applySchemaColumns() {
 		if listed.Name == "" || !isAmong(flagged, listed.Name) || isTypeOfValue {
 			listed.IsDeclared = listed.IsDeclared && !isTypeOfValue
 			remaining.Columns = append(remaining.Columns, listed)
+		}
+		if isOptional := listed.Role == schemaField || listed.Role == schemaIgnored || listed.Role == ""; isOptional && !isAmong(slices.Concat(flagged, renamed), listed.Name) {
+			o.optionalColumns = append(o.optionalColumns, listed.Name)
 		}
 	}
 	maps.Copy(renames, o.Rename)
@@ -233,6 +267,7 @@ func newSchema(format string, o *Options) *Schema {
 		Format: format, Encoding: o.Encoding, Separator: o.Separator, HeaderLine: o.HeaderLine, Decimal: o.Decimal, Missing: o.Missing,
 		SkipComments: o.SkipComments, TimeZone: o.TimeZone, OverridesStatedZone: o.overridesStatedZone, DateOrder: o.DateOrder,
 		AmbiguousTime: o.AmbiguousTime, Precision: o.Precision, TimeLayout: o.TimeLayout, Bucket: o.Bucket, AddTags: o.AddTags,
+		DefaultPolicy: o.DefaultPolicy,
 	}
 	if o.Measurement != "" || o.OmitsMeasurement {
 		s.Measurement = &o.Measurement

@@ -32,6 +32,9 @@ type columnSurvey struct {
 	lastWord    []byte         // The last cell that only presentCount counts. Its repetitions need no parsing.
 	variation   string         // Two different cells, for a message. Empty if the column is constant.
 	countByHash map[uint64]int // Of the first maxTrackedValues distinct cells.
+	// firstNames holds the leading distinct cells, and hasOtherOrder means that the cells do not repeat them in turn.
+	firstNames    []string
+	hasOtherOrder bool
 
 	exponentCode, paddedCode         string // Cells like 1E5 and 0010, or empty.
 	unquotedPaddedCode               string
@@ -272,6 +275,9 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 	}
 	c.presentCount++
 	c.trackValue(line, text)
+	if !c.hasOtherOrder {
+		c.trackRotation(text)
+	}
 	if p.times.layout != "" {
 		if parsed, err := time.Parse(p.times.layout, string(text)); err == nil {
 			c.dateCount++
@@ -318,6 +324,20 @@ func (c *columnSurvey) trackValue(line int64, text []byte) {
 			c.countByHash[hash]++
 		}
 	}
+}
+
+func (c *columnSurvey) trackRotation(text []byte) {
+	if index := c.presentCount - 1; index == len(c.firstNames) && !slices.Contains(c.firstNames, string(text)) {
+		c.firstNames = append(c.firstNames, string(text))
+		c.hasOtherOrder = len(c.firstNames) > maxRotatingSources || !sourceValuePattern.Match(text)
+	} else {
+		c.hasOtherOrder = len(c.firstNames) == 0 || c.firstNames[index%len(c.firstNames)] != string(text)
+	}
+}
+
+// rotatesLikeSources reports whether the cells are names like T1 and T2 that follow each other in a fixed order, as polled devices do and states do not.
+func (c *columnSurvey) rotatesLikeSources() bool {
+	return !c.hasOtherOrder && len(c.firstNames) > 1 && c.presentCount >= minRotationCount*len(c.firstNames)
 }
 
 // addNumber takes the zero shape for a number that scanPlainNumber does not accept.

@@ -29,7 +29,8 @@ type table struct {
 	missing         []missingValueSpelling
 	headerLines     headerLines
 	skipsText       bool  // --skip-comments.
-	cutLine         int64 // The line of a last row whose time may be cut, or 0.
+	cutLine         int64 // The line of a last row that may be cut, or 0.
+	cutErr          error // The reason for cutLine.
 	isGuarded       bool  // The table resemblesExport.
 	acceptsZoneFlag bool  // --time-zone applies, or agrees with the file.
 	isExport        bool
@@ -118,6 +119,9 @@ func (c *converter) convertRecord(line int64, cells []row.Value) error {
 	if !c.isTyped && (isBlank(cells) || c.isRepeatedHeader(cells) || c.isComment(cells) || c.skipsText && c.isText(cells)) {
 		return nil
 	}
+	if c.isAnnotated && c.isOtherHeader(cells) {
+		return newOtherHeaderError(line)
+	}
 	return c.sink.rejectRow(line, err)
 }
 
@@ -181,8 +185,11 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 			}
 		}
 		value, err := c.parseValue(current.role, cells, index)
+		if err == nil && current.times != nil {
+			value, err = current.convertTimeField(value, timestamp)
+		}
 		if err != nil {
-			return fmt.Errorf("column %q has %.64q: %w", current.header, cells[index].Text, err)
+			return fmt.Errorf("column %q has %.64q: %w", current.header, formatValue(&cells[index]), err)
 		}
 		if value.Kind == format.KindMissing {
 			missingCount++

@@ -3,6 +3,7 @@ package reader
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,7 +25,13 @@ const (
 	minRareValues = 20
 	// maxNumberedSources is the number of integers up to which a name like "turbine" needs no other evidence.
 	maxNumberedSources = 50
+	// A column rotatesLikeSources if it repeats up to maxRotatingSources names minRotationCount times.
+	maxRotatingSources = 256
+	minRotationCount   = 4
 )
+
+// sourceValuePattern matches a cell like a, T12 or WTG-03, and no word like Stop.
+var sourceValuePattern = regexp.MustCompile(`^\pL(.*\d.*)?$`)
 
 // selectTags decides which columns identify a source. A tag that is taken for a field merges sensors, and a field that
 // is taken for a tag splits one. So each column needs evidence for its role, and otherwise the error asks for --tags.
@@ -84,6 +91,8 @@ func (p *planner) classifyColumn(index int) verdict {
 	case p.isGuarded && index < p.timeColumn: // An export has its labels there.
 		return verdictUnknown
 	case isSourceName(unitPattern.ReplaceAllString(c.header, "")) && !hasManyFractions: // As in "Turbine (2 MW)".
+		return verdictUnknown
+	case c.rotatesLikeSources() && !p.hasDeviceColumn():
 		return verdictUnknown
 	case isFieldName(c.header), isDetailName(c.header) && p.isEventTable(), c.isMostly(c.dateCount) && (c.dates.hasClocks || hasWord(c.header, timeWords)):
 		return verdictNamedField

@@ -263,8 +263,8 @@ func TestDumpKeepsDatabasesAndRetentionPolicies(t *testing.T) {
 	const timestamp = " 1970-01-01T00:00:00.000000001Z"
 	// The comments make the next line start in another chunk.
 	content := first + strings.Repeat("# padding\n", chunkBytes/8) + "m v=2 1\n# CONTEXT-DATABASE:b c\n# CONTEXT-RETENTION-POLICY:autogen\nm v=3 1\n"
-	requireRows(t, content, Options{}, "{_bucket=a/raw} v=1"+timestamp+"\n{_bucket=a/hourly} v=2"+timestamp+"\n{_bucket=b c} v=3"+timestamp)
-	requireRows(t, first+"m v=2 1\n", Options{Bucket: "x"}, "{_bucket=x/raw} v=1"+timestamp+"\n{_bucket=x/hourly} v=2"+timestamp)
+	requireRows(t, content, Options{DefaultPolicy: "autogen"}, "{_bucket=a/raw} v=1"+timestamp+"\n{_bucket=a/hourly} v=2"+timestamp+"\n{_bucket=b c} v=3"+timestamp)
+	requireRows(t, first+"m v=2 1\n", Options{Bucket: "x", DefaultPolicy: "autogen"}, "{_bucket=x/raw} v=1"+timestamp+"\n{_bucket=x/hourly} v=2"+timestamp)
 	if actual := parseContent(t, content, Options{Bucket: "x"}); !strings.Contains(actual, "--bucket would merge them") {
 		t.Errorf("two databases with --bucket gave %s", actual)
 	}

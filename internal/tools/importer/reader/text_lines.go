@@ -44,6 +44,16 @@ func (t *table) isRepeatedHeader(cells []row.Value) bool {
 	})
 }
 
+// isOtherHeader takes an invalid record that is no repeated header.
+func (t *table) isOtherHeader(cells []row.Value) bool {
+	texts := listFilledCells(cells)
+	return len(texts) > 1 && (slices.Contains(texts, t.columns[t.timeColumn].header) || isTimeName(string(t.readTimeCell(cells))))
+}
+
+func newOtherHeaderError(line int64) error {
+	return fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
+}
+
 // isBlank reports whether a record has only empty cells and dashes, as a rule or a row without units does.
 func isBlank(cells []row.Value) bool {
 	return !slices.ContainsFunc(cells, func(cell row.Value) bool {
@@ -128,14 +138,25 @@ func countRunes(text []byte, isCounted func(rune) bool) (runeCount int) {
 // The wording of the text plays no part.
 type textLineCheck struct {
 	*planner
-	parser     *converter
-	hasDataRow bool
-	pending    error // For the first text after a data row.
+	parser        *converter
+	seriesColumns []int // The tags, and the field name of a long table.
+	hasDataRow    bool
+	pending       error // For the first text after a data row.
+	// timeless is the error for a row without a time since the last data row. It applies if the times start anew below that row.
+	timeless error
+	// previousTime is that of the last data row. hasRisen and hasFallen describe the steps up to it.
+	previousTime        int64
+	hasRisen, hasFallen bool
 }
 
 // addDataRow fails if text precedes it.
-func (c *textLineCheck) addDataRow() error {
-	c.hasDataRow = true
+func (c *textLineCheck) addDataRow(moment instant) error {
+	rises, falls := c.hasDataRow && moment.earlier > c.previousTime, c.hasDataRow && moment.later < c.previousTime
+	if c.pending == nil && c.hasRisen != c.hasFallen && (rises && c.hasFallen || falls && c.hasRisen) && len(c.seriesColumns) == 0 {
+		c.pending = c.timeless
+	}
+	c.hasDataRow, c.timeless, c.previousTime = true, nil, moment.earlier
+	c.hasRisen, c.hasFallen = c.hasRisen || rises, c.hasFallen || falls
 	return c.pending
 }
 
@@ -145,20 +166,38 @@ func (c *textLineCheck) addInvalidRecord(line int64, cells []row.Value) error {
 		return nil
 	}
 	texts := listFilledCells(cells)
-	hasTimeName := slices.Contains(texts, c.columns[c.timeColumn].header) || c.timeColumn < len(cells) && isTimeName(string(cells[c.timeColumn].Text))
-	if hasTimeName && len(texts) > 1 && (len(cells) == len(c.columns) || !c.isComment(cells) || c.sample.hasCommentedHeader) {
-		return fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
+	if c.isOtherHeader(cells) && (len(cells) == len(c.columns) || !c.isComment(cells) || c.sample.hasCommentedHeader) {
+		return newOtherHeaderError(line)
 	}
 	if c.options.TimeZone == "" && c.isText(cells) {
 		if err := c.checkDaylightSaving(line, strings.Join(texts, " ")); err != nil {
 			return err
 		}
 	}
-	if c.pending == nil && c.hasDataRow && !c.skipsText && (c.isText(cells) || !c.hasDamagedTime(cells)) && !c.isCommentedRow(cells) {
-		c.pending = fmt.Errorf("line %d, %.64q, is text between data rows; if it names another source or zone, import each part as a separate file; "+
-			"otherwise give --skip-comments", line, strings.Join(texts, " "))
+	if c.pending != nil || !c.hasDataRow || c.skipsText || c.isCommentedRow(cells) {
+		return nil
+	}
+	err := fmt.Errorf("line %d, %.64q, is text between data rows; if it names another source or zone, import each part as a separate file; "+
+		"otherwise give --skip-comments", line, strings.Join(texts, " "))
+	if c.isText(cells) || !c.hasDamagedTime(cells) || c.isTitle(cells) {
+		c.pending = err
+	} else {
+		c.timeless = err
 	}
 	return nil
+}
+
+// isTitle reports whether a record like ",Vestas,2000" has no time, and both a word and a number in columns of numbers.
+// A logger that fails writes its placeholder for all of them.
+func (c *textLineCheck) isTitle(cells []row.Value) bool {
+	hasWord, hasNumber := false, false
+	for index, cell := range cells[:min(len(cells), len(c.columns))] {
+		text, surveyed := trimCell(cell.Text), &c.columns[index]
+		if index != c.timeColumn && surveyed.isMostly(surveyed.numberCount) && !c.isMissing(text) {
+			hasWord, hasNumber = hasWord || !isNumberLike(text), hasNumber || isNumberLike(text)
+		}
+	}
+	return hasWord && hasNumber && len(c.readTimeCell(cells)) == 0
 }
 
 // failedTimePattern matches what pandas and spreadsheets of any language write in place of a time: NaT, #WERT! or ####.

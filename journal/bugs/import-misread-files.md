@@ -1,0 +1,31 @@
+# The import stored something other than the file said
+
+**Found by** independent models' tests of `import` with the files of pandas, InfluxDB and loggers.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| Each stop of a Parquet event log was 2 hours too long | Only the time column used `isAdjustedToUTC` | Every local timestamp needs and uses the zone | `TestLocalParquetTimestampFieldNeedsAndUsesTheZone` |
+| An event's end was stored without the zone or date order of its file | It was a string like any other | It is stored as RFC 3339 with an offset | `TestEventEndKeepsTheZoneAndDateOrderOfItsFile` |
+| `--schema` stored `Temp_11` under the new name of an absent `Temp_1_1` | A simplified name matched a column with its own entry | An entry matches another spelling only if no other entry fits it. Two `--rename` for one column are an error | `TestSchemaEntryOfAnAbsentFieldHasNoEffect` |
+| `--schema` refused a file without a renamed, declared or ignored field | The entries became flags, which need their column | They are dropped if the column is absent | The same |
+| A second header in annotated CSV swapped two sensors | Only plain CSV looked for one | Both use one check | `TestAnotherHeaderStopsAnAnnotatedFile` |
+| An export with `p95` did not import | The list of functions has no percentiles | The parser of function names decides | `TestExportedPercentilesAreFields` |
+| `__index_level_0__` of a filtered export became a sensor | It was a column like any other | It is ignored | `TestRowNumbersThatPandasAddsToAnExportAreNoSensor` |
+| A migration put history in `wind/one_year`, and live data in `wind` | `autogen` was taken for every default policy | A dump does not state its default, so the import asks for `--default-retention-policy` | `TestDumpNeedsItsDefaultRetentionPolicy` |
+
+**Cost.** An event log that an earlier release has imported conflicts in its ends with the same file. A dump with a policy other than `autogen` needs a flag.
+A query that names the former default policy must drop that name: the cluster has no setting for it.
+
+## Cut cells and hidden sources
+
+A file cut at `18` of `1834.5` has the bytes of a whole file that ends in `18`, and a column `status` that names sources has the bytes of one that holds states.
+So no rule can be right for every file, and asking always would cost ordinary files a flag. The import now uses the evidence that there is:
+
+- The last cell of a file without a final line break is rejected if it is unlike all earlier cells of its column, and like the start of one (`TestLastCellIsRejectedOnlyIfItsColumnShowsACut`).
+  An earlier attempt had rejected `K1` beside `K12`; the longer name must now recur, and the shorter one be new.
+  Of 117 whole prefixes of three real files without their last line break, one was rejected: a `13` after 284 voltages with fractions.
+- A column named like a field needs `--tags` if names like `a` or `T1` rotate in it, and no other column names the device (`TestFieldThatRotatesLikeSourcesNeedsTags`). Words like `Run` and `Stop` may alternate.
+- A line without a time stops the import if it has a word and a number in columns of numbers, or if the times start anew below it (`TestTitleWithoutATimeStopsTheImport`).
+
+A cut in a column of varying widths, and sources in irregular order under a field's name, still leave no evidence.
+The 189 re-saved variants of four real files give the same results as before.
