@@ -13,4 +13,4 @@ no request had a timeout, an age was text that only a successful refresh rewrote
 
 On a loaded machine, one run each, the first overview took 0.7 s with 1,500 turbines and 2.3 s with 30,000; a farm of 13,000 sensors took 0.5 s.
 
-Left: the newest bucket of a fleet chart holds only the farms that have already sent, so its mean can jump. The console does not yet read the server's declared directions.
+Left: the newest bucket of a fleet chart holds only the farms that have already sent, so its mean can jump. The console does not yet read the server's declared directions. The first is fixed in bugs/console-defaults.md.

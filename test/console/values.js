@@ -1,49 +1,20 @@
 // Checks that the console shows no stale, partial or rounded figure as a true one. values_test.go writes the readings.
-// Usage: node values.js CHROMIUM URL ADMIN_TOKEN SCOPED_TOKEN BASE_SECOND
+// driver.js lists the arguments.
 
 import assert from "node:assert/strict";
-import { chromium } from "playwright-core";
-
-const [executablePath, url, adminToken, scopedToken, baseSecond] = process.argv.slice(2);
-const base = Number(baseSecond) * 1000;
-const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-sync"] });
-const page = await browser.newPage({ viewport: { width: 1280, height: 860 } });
-page.setDefaultTimeout(30_000);
-const problems = [];
-page.on("pageerror", (error) => problems.push(error.message));
-
-const waitForText = (text) => page.getByText(text).filter({ visible: true }).first().waitFor();
-const getPicker = (name) => page.getByRole("combobox", { name, exact: true });
-const formatTime = (milliseconds) => new Date(milliseconds).toISOString();
-
-/** Waits for the first refresh of a state. */
-async function showState(state) {
-  await page.evaluate((hash) => {
-    history.pushState(null, "", `#${hash}`);
-    dispatchEvent(new HashChangeEvent("hashchange"));
-  }, String(new URLSearchParams({ silent: "1d", ...state })));
-  await waitForText("Updated");
-}
-
-const showChart = (match, start, end) => showState({ view: "chart", match, start: formatTime(start), end: formatTime(end) });
+import {
+  base, callAPI, formatTime, getPicker, page, readMeans, readRows, recordDrawnColumns, runChecks, scopedToken, showChart, showState, url, waitForText,
+} from "./driver.js";
 
 async function readFarmFigures(sensor) {
   await showState({ view: "group", group: "a", sensor });
   return page.locator(".figures").innerText();
 }
 
-/** Returns the means that were last drawn. */
-const readMeans = () => page.evaluate(() => window.drawnColumns[1]);
-
 async function readLegend(fraction) {
   const plot = await page.locator(".u-over").boundingBox();
   await page.mouse.move(plot.x + fraction * plot.width, plot.y + 100, { steps: 3 });
   return page.locator(".u-value").filter({ hasText: " to " }).innerText();
-}
-
-async function callAPI(path, body) {
-  const response = await fetch(url + path, { method: "POST", body, headers: { Authorization: `Bearer ${adminToken}` } });
-  assert.ok(response.ok, await response.text());
 }
 
 async function checkWrongToken() {
@@ -56,10 +27,7 @@ async function checkWrongToken() {
     await page.getByLabel("Token").fill(scopedToken);
     await page.keyboard.press("Enter");
     await waitForText("Updated");
-    await page.evaluate(() => {
-      const { join } = uPlot;
-      uPlot.join = (tables) => window.drawnColumns = join(tables);
-    });
+    await recordDrawnColumns();
   }
 }
 
@@ -223,9 +191,10 @@ async function checkComparison() {
 async function checkFallBesideAStoppedTurbine() {
   await page.clock.setFixedTime(base);
   await showState({ view: "group", group: "d", sensor: "output", silent: "1m" });
-  assert.deepEqual([...new Set(await readMeans())], [2000, 0]);
+  // The stopped turbine counts with its last value until it is silent, as in the figure Mean.
+  assert.deepEqual([...new Set(await readMeans())], [2000, 2000 / 12]);
   await page.locator(".plot").press("End");
-  await waitForText("0 (0 to 0) so far");
+  await waitForText("≈166.6667 so far");
 }
 
 async function checkIncompleteBuckets() {
@@ -234,18 +203,14 @@ async function checkIncompleteBuckets() {
   assert.deepEqual([...new Set(await readMeans())], [200]);
   await showChart('load{farm="a"}', base - 900_000, base + 900_000);
   assert.equal(await readLegend(0.4975), "100 (100 to 100) so far");
-  // Once the other farm counts as silent, the points are shown.
+  // Once the other farm counts as silent, the points are shown without it.
   await page.clock.setFixedTime(base + 20_000);
-  await showState({ view: "overview", sensor: "load", silent: "10s" });
+  await showState({ view: "overview", sensor: "load", silent: "2s" });
   assert.deepEqual([...new Set(await readMeans())], [200, 100]);
   // A step that is longer than that is shown before its end.
   await showState({ view: "chart", match: "state", range: "6h", silent: "10s" });
   assert.deepEqual(await readMeans(), [1, 1, 5]);
 }
-
-/** Returns the cells of the table with the given index, by row. */
-const readRows = (index = 0) =>
-  page.locator("table:has(thead)").nth(index).locator("tbody tr").evaluateAll((rows) => rows.map((row) => [...row.cells].map((cell) => cell.textContent)));
 
 async function checkPowerCurve() {
   await showState({ view: "curve", match: "generated", period: "1d" });
@@ -269,28 +234,24 @@ async function checkPowerCurve() {
 async function checkTimeInState() {
   await showState({ view: "states", match: "mode", period: "1d" });
   assert.deepEqual(await readRows(), [
-    ["mode g1", "fault", "8.33%", "0.1667", "2", "1"], ["mode g1", "run", "91.67%", "1.833", "2", "2"], ["mode g2", "run", "100.00%", "1", "1", "1"],
+    ["mode g1", "fault", "8.33%", "0.1667", "2 of 24", "1"], ["mode g1", "run", "91.67%", "1.833", "2 of 24", "2"], ["mode g2", "run", "100.00%", "1", "1 of 24", "1"],
   ]);
   await showState({ view: "states", match: "mode", period: "1d", per: "farm" });
-  assert.deepEqual(await readRows(), [["mode", "fault", "5.56%", "0.1667", "3", "1"], ["mode", "run", "94.44%", "2.833", "3", "3"]]);
+  assert.deepEqual(await readRows(), [["mode g", "fault", "5.56%", "0.1667", "3 of 48", "1"], ["mode g", "run", "94.44%", "2.833", "3 of 48", "3"]]);
 }
 
 async function checkSilentSensorsOfTheFleet() {
   await showState({ view: "silent" });
-  await waitForText("Silent for 1d: 1 sensors of 1 turbines.");
+  await waitForText("Silent for 1d: 1 sensor of 1 turbine.");
   assert.deepEqual((await readRows(1)).map(([sensor]) => sensor), ["archived"]);
   // Of the other turbines, only g2 stopped over an hour before base.
   await showState({ view: "silent", silent: `${Math.round((Date.now() - base) / 60_000) + 60}m` });
   assert.deepEqual((await readRows(0)).map((cells) => cells.slice(0, 3)), [["g", "g2", "3"], ["a", "a1", "1"]]);
 }
 
-for (const check of [
+await runChecks([
   checkWrongToken, checkDirectionNames, checkAnglesEndWithTheirSensor, checkReportingCounts, checkSilentCountNamesItsSensor, checkLargeIntegers, checkCloseValues,
   checkSeriesWithoutMeasurement, checkShowLoadsAgain, checkDeletedRangeIsAGap, checkChartBelowTheReadingsFloor, checkPhoneShowsValueAndAge, checkCutSearch,
   checkKeyboardAndSlowerSeries, checkPhoneShowsAllDigits, checkFixedRangeEndsWithTheChart, checkTypingInAClosedList, checkCircularMeanOnlyOfDirections,
   checkFailuresGiveAReason, checkComparison, checkPowerCurve, checkTimeInState, checkSilentSensorsOfTheFleet, checkFallBesideAStoppedTurbine, checkIncompleteBuckets,
-]) {
-  await check().catch((error) => problems.push(`${check.name}: ${error.message}`));
-}
-await browser.close();
-assert.deepEqual(problems, []);
+]);

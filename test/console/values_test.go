@@ -77,12 +77,17 @@ func buildValueLines(base int64) string {
 	return lines.String()
 }
 
-func TestConsoleShowsTrueValues(t *testing.T) {
-	chromium, err := exec.LookPath("chromium")
+// startBrowserNode starts a cluster of one node for a test that needs Chromium.
+func startBrowserNode(t *testing.T) *harness.Node {
+	_, err := exec.LookPath("chromium")
 	if _, modulesErr := os.Stat("node_modules"); err != nil || modulesErr != nil || testing.Short() {
 		t.Skip("needs the chromium command and `npm ci` in this directory, and starts server processes")
 	}
-	node := harness.Start(t, harness.Options{Nodes: 1}).Nodes[0]
+	return harness.Start(t, harness.Options{Nodes: 1}).Nodes[0]
+}
+
+func TestConsoleShowsTrueValues(t *testing.T) {
+	node := startBrowserNode(t)
 	base := time.Now().Add(-time.Hour).Truncate(10 * time.Minute).Unix()
 	writeLines(t, node.URL+"/write?precision=s", buildValueLines(base))
 	remoteWrite, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
@@ -95,6 +100,15 @@ func TestConsoleShowsTrueValues(t *testing.T) {
 	writeLines(t, node.URL+"/api/v1/write", string(snappy.Encode(nil, remoteWrite)))
 	// The page has a scoped token. This reading would change its figures.
 	writeLines(t, node.URL+"/write?precision=s", fmt.Sprint("hidden,farm=a,turbine=hidden torque=900,power=900 ", base))
+	runBrowserScript(t, "values.js", node, `{_measurement!="hidden"}`, base)
+}
+
+// runBrowserScript sets retention, creates an admin token and a read token for scope, and runs a script that uses driver.js.
+func runBrowserScript(t *testing.T, scriptName string, node *harness.Node, scope string, base int64) {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Fatal(err)
+	}
 	var output string
 	for _, arguments := range [][]string{{"retention", "set", "--readings", "90d", "--rollups", "10y", "--confirm"}, {"token", "create", "--role", "admin"}} {
 		if output, err = node.Run(arguments...); err != nil {
@@ -102,13 +116,13 @@ func TestConsoleShowsTrueValues(t *testing.T) {
 		}
 	}
 	adminToken := regexp.MustCompile(`slt_\w+`).FindString(output)
-	scopedToken, err := node.Run("token", "create", "--role", "read", "--match", `{_measurement!="hidden"}`, "--token", adminToken)
+	scopedToken, err := node.Run("token", "create", "--role", "read", "--match", scope, "--token", adminToken)
 	if err != nil {
 		t.Fatal(err)
 	}
-	script := exec.CommandContext(t.Context(), "node", "values.js", chromium, node.URL, adminToken, strings.TrimSpace(scopedToken), fmt.Sprint(base))
+	script := exec.CommandContext(t.Context(), "node", scriptName, chromium, node.URL, adminToken, strings.TrimSpace(scopedToken), fmt.Sprint(base))
 	script.Stdout, script.Stderr, script.SysProcAttr = t.Output(), t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	if err := script.Run(); err != nil {
-		t.Fatalf("values.js: %v", err)
+		t.Fatalf("%s: %v", scriptName, err)
 	}
 }

@@ -1,8 +1,12 @@
 // Calls to the node that served the page.
 
 /** @typedef {Record<string, string>} Labels */
+/** @typedef {Record<string, string | string[]>} QueryParameters An array gives its parameter once per element. */
 
 const TOKEN_KEY = "sensorlog-token";
+
+/** Dispatches "refusal" before the prompt for a token opens, and "change" after it closes. */
+export const tokenEvents = new EventTarget();
 
 export class RequestError extends Error {
   /** @param {number} status @param {string} message */
@@ -25,8 +29,10 @@ function promptForToken(problem) {
       sessionStorage.setItem(TOKEN_KEY, input.validity.valid ? input.value.trim() : "");
       input.value = "";
       pendingPrompt = undefined;
+      tokenEvents.dispatchEvent(new Event("change"));
       resolve();
     };
+    tokenEvents.dispatchEvent(new Event("refusal"));
     dialog.showModal();
   });
   return pendingPrompt;
@@ -35,13 +41,14 @@ function promptForToken(problem) {
 /**
  * Returns the body of a successful answer. After a 401 or 403 it asks for a token and tries again.
  * @param {string} path Below /api/v1/.
- * @param {Record<string, string>} parameters
+ * @param {QueryParameters} parameters
  * @param {AbortSignal} signal
  */
 export async function fetchText(path, parameters, signal) {
+  const query = new URLSearchParams(Object.entries(parameters).flatMap(([name, values]) => [values].flat().map((value) => [name, value])));
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
-    const response = await fetch(`api/v1/${path}?${new URLSearchParams(parameters)}`, {
+    const response = await fetch(`api/v1/${path}?${query}`, {
       signal,
       credentials: "omit", // Keeps the browser's own password prompt away.
       headers: token ? { Authorization: `Bearer ${token}` } : {},
@@ -56,7 +63,7 @@ export async function fetchText(path, parameters, signal) {
   }
 }
 
-/** @param {string} path @param {Record<string, string>} parameters @param {AbortSignal} signal @returns {Promise<any>} */
+/** @param {string} path @param {QueryParameters} parameters @param {AbortSignal} signal @returns {Promise<any>} */
 export async function fetchJSON(path, parameters, signal) {
   return JSON.parse(await fetchText(path, parameters, signal));
 }

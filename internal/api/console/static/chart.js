@@ -2,12 +2,17 @@
 
 import { RequestError, fetchJSON } from "./api.js";
 import { formatAlternatives, formatSelector, parseDuration, sortSeries, splitLabels } from "./format.js";
-import { LOADING_TEXT, changeState, createElement, createLink, createNote, readState, updateChildren } from "./page.js";
+import { LOADING_TEXT, changeState, createElement, createNote, readState, updateChildren } from "./page.js";
 import { createAnglePicker } from "./pickers.js";
 import { INCOMPLETE_NOTE, MAX_LINES, Plot, SENSOR_LABELS, fetchBuckets, formatRange } from "./plot.js";
+import { createDurationLinks, readRange } from "./range.js";
+import { fetchLastBefore } from "./readings.js";
 import { createSelectorForm, explainEmptyAnswer, formatSharedLabels } from "./selector.js";
 
+/** @import {Labels} from "./api.js" */
+
 const RANGES = ["10s", "1m", "15m", "1h", "6h", "1d", "7d", "30d", "1y"];
+const DEFAULT_RANGE = "15m";
 
 /** Each action moves the edges of the range by a multiple of its length. */
 const ZOOM_ACTIONS = [
@@ -17,46 +22,55 @@ const ZOOM_ACTIONS = [
   { title: "Later", key: "PageDown", startShift: 0.5, endShift: 0.5 },
 ];
 
-/** Returns the range of the URL. A live one has a duration, and ends now. */
-function readRange() {
-  const { start, end, range: duration = "15m" } = readState();
-  if (start === undefined && end === undefined) {
-    if (!(parseDuration(duration) > 0)) throw new Error(`The link has range=${duration}, expected a duration with one unit, such as 15m or 7d.`);
-    return { start: Date.now() - parseDuration(duration), end: Date.now(), duration };
-  }
-  const [startTime, endTime] = [start, end].map((text = "") => /^\d{4}-\d\d-\d\dT.+(Z|[+-]\d\d:\d\d)$/.test(text) ? Date.parse(text) : NaN);
-  if (startTime < endTime) return { start: startTime, end: endTime };
-  throw new Error(`The link has start=${start ?? ""} and end=${end ?? ""}, expected two ascending times such as 2026-03-01T00:00:00Z.`);
-}
-
 /** @param {{startShift: number, endShift: number}} action */
 function changeRange({ startShift, endShift }) {
-  const { start, end } = readRange();
+  const { start, end } = readRange("range", DEFAULT_RANGE);
   const excess = Math.max(0, end + endShift * (end - start) - Math.max(end, Date.now()));
   changeState(formatRange({ start: start + startShift * (end - start) - excess, end: end + endShift * (end - start) - excess }));
 }
 
 /**
- * Returns the form that adds the same sensor of another turbine, which may be in another farm.
- * @param {{labels: import("./api.js").Labels}[]} series Of one sensor. @param {{shard_key: string, locality_key: string}} cluster
+ * Returns the selector of series and of the same sensor of turbine. Of the labels that series share, it keeps those that this
+ * turbine has too: a position selects the sensor, whereas a model or a farm may differ between turbines.
+ * @param {{labels: Labels}[]} series Of one sensor. @param {string} turbineLabel @param {string} turbine @param {AbortSignal} signal
  */
-function createComparisonForm(series, { shard_key: turbineLabel, locality_key: farmLabel }) {
+async function buildComparisonSelector(series, turbineLabel, turbine, signal) {
+  const { [turbineLabel]: _, _bucket = "", ...shared } = splitLabels(series).shared;
+  /** @type {Labels} */
+  const sensor = { __name__: series[0].labels.__name__, ...splitLabels(series).varyingNames.includes("_bucket") ? {} : { _bucket } };
+  let candidates = await fetchLastBefore(formatSelector({ ...sensor, [turbineLabel]: turbine }), Date.now(), signal);
+  if (candidates.length === 0) throw new Error(`No series of ${sensor.__name__} has ${turbineLabel} "${turbine}". Names are case-sensitive.`);
+  for (const [name, value] of Object.entries(shared)) {
+    const matching = candidates.filter(({ labels }) => labels[name] === value);
+    if (matching.length > 0) [candidates, sensor[name]] = [matching, value];
+  }
+  return formatSelector(sensor, formatAlternatives(turbineLabel, [...new Set([...series.map(({ labels }) => labels[turbineLabel]), turbine])]));
+}
+
+/**
+ * Returns the form that adds the same sensor of another turbine, which may be in another farm.
+ * @param {{labels: Labels}[]} series Of one sensor. @param {string} turbineLabel
+ */
+function createComparisonForm(series, turbineLabel) {
   const title = `Compare with ${turbineLabel}`;
   const input = createElement("input", { id: "compare", placeholder: title, ariaLabel: title, required: true, spellcheck: false });
-  const shared = Object.entries(splitLabels(series).shared).filter(([name]) => name !== turbineLabel && name !== (farmLabel || "farm"));
-  const sensor = { __name__: series[0].labels.__name__, _bucket: "", ...Object.fromEntries(shared) };
+  const errorNote = createElement("p", { role: "alert", hidden: true });
   /** @param {Event} event */
-  const onsubmit = (event) => {
+  const onsubmit = async (event) => {
     event.preventDefault();
-    const turbines = new Set([...series.map(({ labels }) => labels[turbineLabel]), input.value.trim()]);
-    changeState({ match: formatSelector(sensor, formatAlternatives(turbineLabel, [...turbines])) });
+    try {
+      const match = await buildComparisonSelector(series, turbineLabel, input.value.trim(), new AbortController().signal);
+      if (input.isConnected) changeState({ match });
+    } catch (error) {
+      Object.assign(errorNote, { textContent: /** @type {Error} */ (error).message, hidden: false });
+    }
   };
-  return createElement("form", { className: "selector", onsubmit }, input, createElement("button", {}, "Compare"));
+  return createElement("form", { className: "selector", onsubmit }, input, createElement("button", {}, "Compare"), errorNote);
 }
 
 /** @returns {import("./page.js").View} */
 export function createChartView() {
-  const { match, start, end, range: duration = "15m" } = readState();
+  const { match } = readState();
   const plot = new Plot(460, (range) => changeState(formatRange(range)));
   /** @param {KeyboardEvent} event */
   const onkeydown = (event) => {
@@ -70,10 +84,8 @@ export function createChartView() {
   const comparison = createElement("div");
   const heading = createElement("h2");
   const note = createNote(match ? LOADING_TEXT : "Enter a selector, or pick a sensor in the overview.");
-  const rangeLinks = RANGES.map((range) =>
-    Object.assign(createLink(range, { range, start: "", end: "" }, !start && !end && range === duration), { id: `range-${range}` }));
   const element = createElement("div", {},
-    createElement("div", { className: "toolbar" }, createSelectorForm(), createElement("div", { className: "choices" }, ...rangeLinks)),
+    createElement("div", { className: "toolbar" }, createSelectorForm(), createDurationLinks("range", RANGES, DEFAULT_RANGE)),
     createElement("div", { className: "toolbar" },
       ...ZOOM_ACTIONS.map((action, index) => createElement("button", { id: `zoom-${index}`, onclick: () => changeRange(action) }, action.title)),
       createAnglePicker(), comparison),
@@ -82,7 +94,7 @@ export function createChartView() {
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     if (!match) return Infinity;
-    const range = readRange();
+    const range = readRange("range", DEFAULT_RANGE);
     let description = "";
     const answer = await fetchBuckets({ "match[]": match, max_series: String(MAX_LINES) }, range, signal).catch((error) => {
       if (!(error instanceof RequestError && error.status === 422)) throw error;
@@ -99,7 +111,7 @@ export function createChartView() {
     plot.show({ ...answer, series: sortSeries(series).slice(0, MAX_LINES) });
     if (!comparison.hasChildNodes() && new Set(series.map(({ labels }) => labels.__name__)).size === 1) {
       const cluster = await fetchJSON("cluster", {}, signal);
-      if (series.every(({ labels }) => labels[cluster.shard_key])) comparison.append(createComparisonForm(series, cluster));
+      if (series.every(({ labels }) => labels[cluster.shard_key])) comparison.append(createComparisonForm(series, cluster.shard_key));
     }
     return range.duration ? Math.max(1000, Math.min(parseDuration(step), 60_000)) : Infinity;
   }

@@ -1,6 +1,6 @@
 // Decides which series hold angles in degrees.
 
-import { fetchJSON } from "./api.js";
+import { fetchJSON, tokenEvents } from "./api.js";
 import { formatSelector } from "./format.js";
 import { readState } from "./page.js";
 
@@ -12,6 +12,9 @@ const MAX_DECLARATION_AGE_MILLISECONDS = 60_000;
 let declared = { selectors: new Set(), fields: new Set(), fetchTime: -Infinity };
 /** The server's rule by name. @type {{any_case: string, exact_case: string, except: string}} */
 let nameRule;
+
+// Another token may see other series.
+tokenEvents.addEventListener("change", () => declared.fetchTime = -Infinity);
 
 /** The server evaluates the selector. @param {string} match @param {AbortSignal} signal @returns {Promise<Labels[]>} */
 async function fetchSeries(match, signal) {

@@ -45,6 +45,11 @@ export function formatNumber(number) {
   return number.toLocaleString("en", Math.abs(number) < 1000 ? { maximumSignificantDigits: 4 } : { maximumFractionDigits: 0 });
 }
 
+/** @param {number} count @param {string} noun In the singular. */
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 /** @param {number} bytes */
 export function formatBytes(bytes) {
   const exponent = Math.min(5, Math.floor(Math.log2(Math.max(1, bytes)) / 10));

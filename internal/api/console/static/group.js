@@ -19,11 +19,16 @@ function selectSensor(readings, sensor) {
   return readings.filter(({ labels }) => Object.entries(sensor).every(([name, value]) => (labels[name] ?? "") === value));
 }
 
-/** Returns a row for each series of the sensor, and one for each turbine that lacks it. @param {Reading[]} readings @param {Labels} sensor @param {string} label */
-function buildTurbineRows(readings, sensor, label) {
-  const turbines = [...Map.groupBy(readings, ({ labels }) => labels[label] ?? "")].sort(([a], [b]) => compareTexts(a, b));
-  return turbines.flatMap(([turbine, members]) => {
-    const name = turbine ? { key: turbine, create: () => createLink(turbine, buildTurbineState(label, turbine)) } : `no ${label}`;
+/**
+ * Returns a row for each series of the sensor, and one for each turbine that lacks it. In a group of several farms, a turbine's name includes its farm.
+ * @param {Reading[]} readings @param {Labels} sensor @param {string} label @param {string} farmLabel
+ */
+function buildTurbineRows(readings, sensor, label, farmLabel) {
+  const hasSeveralFarms = new Set(readings.map(({ labels }) => labels[farmLabel]).filter(Boolean)).size > 1;
+  const turbines = [...Map.groupBy(readings, ({ labels }) => `${hasSeveralFarms ? labels[farmLabel] ?? "" : ""} ${labels[label] ?? ""}`.trim())];
+  return turbines.sort(([a], [b]) => compareTexts(a, b)).flatMap(([title, members]) => {
+    const { [label]: turbine, [farmLabel]: farm } = members[0].labels;
+    const name = turbine ? { key: title, create: () => createLink(title, buildTurbineState(label, turbine, farmLabel, farm)) } : `${title} no ${label}`.trim();
     const counts = [members, members.filter(({ isSilent }) => isSilent)].map(({ length }) => createNumberCell(length));
     const values = selectSensor(members, sensor).map((reading) => [createValueCell(reading), createAgeCell(reading.timestamp)]);
     return (values.length > 0 ? values : [["", ""]]).map((cells) => [name, ...cells, ...counts]);
@@ -48,6 +53,7 @@ export function createGroupView() {
   /** @type {Labels | undefined} */
   let sensor;
   let turbineLabel = "";
+  let farmLabel = "";
   const toolbar = createElement("div", { className: "toolbar" });
   const figures = createElement("div", { className: "figures" });
   const plot = new RecentPlot();
@@ -62,6 +68,7 @@ export function createGroupView() {
       const [cluster, { labels, pickers }] = await Promise.all([fetchJSON("cluster", {}, signal), chooseSensor({ [by]: group }, signal)]);
       if (!labels.__name__) throw buildUnknownGroupError();
       turbineLabel = cluster.shard_key === by ? "turbine" : cluster.shard_key;
+      farmLabel = cluster.locality_key || "farm";
       sensor = labels;
       toolbar.replaceChildren(...pickers);
     }
@@ -70,7 +77,7 @@ export function createGroupView() {
     if (readings.length === 0) throw buildUnknownGroupError();
     const silent = readings.filter(({ isSilent }) => isSilent);
     updateChildren(figures, ...createFigures(summarizeSensor(selectSensor(readings, sensor))));
-    turbines.show([turbineLabel, sensor.__name__, "Age", "Sensors", "Silent"], buildTurbineRows(readings, sensor, turbineLabel));
+    turbines.show([turbineLabel, sensor.__name__, "Age", "Sensors", "Silent"], buildTurbineRows(readings, sensor, turbineLabel, farmLabel));
     updateChildren(silentNote, `${formatNumber(silent.length)} of ${formatNumber(readings.length)} sensors have been silent for ${readSilentAge()}.`);
     showReadings(silentSensors, silent, readings);
     return 2000;

@@ -12,7 +12,7 @@ import { Table } from "./table.js";
 
 /** @param {Reading} reading @returns {import("./table.js").Cell} */
 export function createValueCell({ number, text }) {
-  return { key: number ?? text, create: () => createElement("strong", {}, text) };
+  return { key: number !== undefined && /^-?\d+$/.test(text) ? BigInt(text) : number ?? text, create: () => createElement("strong", {}, text) };
 }
 
 /** @param {Table} table @param {Reading[]} readings @param {Reading[]} allReadings The labels that differ among these are the columns. */

@@ -1,7 +1,7 @@
 // Shows the view that the URL names, refreshes it while the tab is visible, and reports failures.
 
 import { updateAges } from "./age.js";
-import { RequestError } from "./api.js";
+import { RequestError, tokenEvents } from "./api.js";
 import { createChartView } from "./chart.js";
 import { createClusterView } from "./cluster.js";
 import { createCurveView } from "./curve.js";
@@ -96,6 +96,14 @@ function showView() {
   }
 }
 
+/** Removes all that a refused token has loaded. */
+function clearView() {
+  viewController.abort();
+  main.replaceChildren();
+  showError(viewBanner, "");
+  updatedTime.textContent = "";
+}
+
 async function probeRepeatedly() {
   for (;;) {
     try {
@@ -112,6 +120,8 @@ async function probeRepeatedly() {
 }
 
 addEventListener("hashchange", showView);
+tokenEvents.addEventListener("refusal", clearView);
+tokenEvents.addEventListener("change", showView);
 showView();
 probeRepeatedly();
 setInterval(updateAges, 1000);

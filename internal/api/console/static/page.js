@@ -54,21 +54,29 @@ function identifySensor({ view, match, sensor, bucket, measurement, group }) {
 
 /**
  * Returns a link to the current state with changes. An empty value removes its key. The choice of angles ends with its sensor,
- * and a fixed range with its view.
+ * and a fixed range, a condition and a gap with their view. A farm's view does not show the selector, so it passes none on.
  * @param {Record<string, string>} changes
  */
 export function buildLink(changes) {
   const state = readState();
   if (identifySensor(state) !== identifySensor({ ...state, ...changes })) delete state.angles;
-  if (changes.view && changes.view !== state.view) state.start = state.end = undefined;
+  if (changes.view && changes.view !== state.view) {
+    state.start = state.end = state.where = state.gap = undefined;
+    if (state.view === "group") delete state.match;
+  }
   const entries = Object.entries({ ...state, ...changes }).filter(([, value]) => value);
   return `#${new URLSearchParams(/** @type {string[][]} */ (entries))}`;
 }
 
-/** Without a change, it loads the view again. @param {Record<string, string>} changes */
+/**
+ * Applies changes together with the text fields that are named after a key of the URL, since the new view replaces those.
+ * Without a change, it loads the view again.
+ * @param {Record<string, string>} changes
+ */
 export function changeState(changes) {
   const previousHash = location.hash;
-  location.hash = buildLink(changes);
+  const fields = /** @type {NodeListOf<HTMLInputElement>} */ (document.querySelectorAll("main input[name]"));
+  location.hash = buildLink({ ...Object.fromEntries([...fields].map(({ name, value }) => [name, value.trim()])), ...changes });
   if (location.hash === previousHash) dispatchEvent(new HashChangeEvent("hashchange"));
 }
 

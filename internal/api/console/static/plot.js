@@ -7,9 +7,9 @@ import { formatAlternatives, formatPrecisely, formatSelector, parseDuration, spl
 import { changeState, createCard, createElement, createNote, readState } from "./page.js";
 
 /** @import {Labels} from "./api.js" */
-/** @typedef {{labels: Labels, timestamps: number[], count: number[], mean: unknown[], min: unknown[], max: unknown[], circular_mean: unknown[], isDirection?: boolean, incompleteStart?: number}} Buckets */
+/** @typedef {{labels: Labels, timestamps: number[], count: number[], mean: unknown[], min: unknown[], max: unknown[], circular_mean: unknown[], time_weighted_mean?: unknown[], isDirection?: boolean, incompleteStart?: number}} Buckets */
 /** @typedef {{start: number, end: number}} TimeRange In Unix milliseconds. */
-/** @typedef {{series: Buckets[], step: string, range: TimeRange}} BucketAnswer Its range is the one to draw. */
+/** @typedef {{series: Buckets[], step: string, range: TimeRange, titleLabels?: string[]}} BucketAnswer Its range is the one to draw. */
 
 const COLORS = ["#0d9488", "#6366f1", "#f59e0b", "#ec4899", "#0ea5e9", "#84cc16", "#a855f7", "#ef4444", "#64748b", "#b45309"];
 export const MAX_LINES = COLORS.length;
@@ -22,9 +22,14 @@ const ROLLUP_STEP = "10m";
 /** The legend shows a bucket only within this distance of the cursor. */
 const HOVER_PIXELS = 12;
 const RECENT_PERIOD = "5m";
+/** The server caches no time-weighted mean, so a RecentPlot of many readings limits the rate at which it has them read. */
+const MAX_READINGS_PER_MILLISECOND = 300;
+const MAX_RECENT_REFRESH_MILLISECONDS = 30_000;
 
 /** The newest readings of different senders arrive within this time of each other, unless one of them has a problem. */
 const MAX_ARRIVAL_DELAY_MILLISECONDS = 5000;
+/** The relative error of the server's sums is below this. */
+const SUM_TOLERANCE = 1e-9;
 const TIME_TEMPLATE = "{YYYY}-{MM}-{DD} {HH}:{mm}:{ss}.{fff}";
 
 export const INCOMPLETE_NOTE = "New points with fewer readings than usual are shaded.";
@@ -76,14 +81,43 @@ function markIncompleteBuckets(series) {
   return { ...series, timestamps, incompleteStart: timestamps[countSettled(parseDuration(readSilentAge()))] };
 }
 
+/**
+ * Takes the time-weighted mean for the mean of combined series. Each series then has equal weight, whatever its sampling rate, and one
+ * whose reading has not arrived counts with its previous value. The extrema are of the bucket's own readings, so they are
+ * omitted where such a previous value puts the mean outside them. A bucket without readings is omitted.
+ * @param {Buckets} series @returns {Buckets}
+ */
+function applyTimeWeightedMean(series) {
+  const rows = series.timestamps.flatMap((timestamp, index) => {
+    if (series.count[index] === 0) return [];
+    const [mean, min, max] = [series.time_weighted_mean?.[index] ?? series.mean[index], series.min[index], series.max[index]];
+    const clamped = Math.min(Math.max(Number(mean), Number(min)), Number(max));
+    const isWithinExtrema = Math.abs(clamped - Number(mean)) <= SUM_TOLERANCE * Math.abs(clamped);
+    return [[timestamp, series.count[index], ...isWithinExtrema ? [clamped, min, max] : [mean, null, null]]];
+  });
+  const [timestamps, count, mean, min, max] = [0, 1, 2, 3, 4].map((column) => /** @type {number[]} */ (rows.map((row) => row[column])));
+  return { ...series, timestamps, count, mean, min, max };
+}
+
 /** @param {Record<string, string>} parameters @param {TimeRange} range @param {string} step @param {AbortSignal} signal @returns {Promise<Buckets[]>} */
 async function fetchStep(parameters, range, step, signal) {
   const [start, end] = Object.values(alignRange(range, step)).map((time) => new Date(time).toISOString());
   /** @param {string} functions @param {string} match @returns {Promise<Buckets[]>} */
-  const fetchFunctions = async (functions, match) =>
-    (await fetchJSON("aggregate", { ...parameters, "match[]": match, start, end, step, functions, precision: "ms" }, signal)).series;
+  const fetchFunctions = async (functions, match, options = {}) =>
+    (await fetchJSON("aggregate", { ...parameters, ...options, "match[]": match, start, end, step, functions, precision: "ms" }, signal)).series;
   const match = parameters["match[]"];
-  const series = await fetchFunctions("count,mean,min,max", match);
+  const usesRollups = parseDuration(step) >= parseDuration(ROLLUP_STEP);
+  const fetchPlain = () => fetchFunctions("count,mean,min,max", match);
+  const fetchCombined = async () => {
+    const maxGap = Math.max(parseDuration(readSilentAge()), usesRollups ? parseDuration(ROLLUP_STEP) : 0);
+    const groups = await fetchFunctions("count,mean,min,max,time_weighted_mean", match, { max_gap: `${maxGap}ms` });
+    return groups.map(applyTimeWeightedMean).filter(({ timestamps }) => timestamps.length > 0);
+  };
+  const series = await (parameters.group_by ? fetchCombined() : fetchPlain()).catch((error) => {
+    // The rollups of days that expired under release 0.2.0 have no integrals.
+    if (parameters.group_by && usesRollups && error instanceof RequestError && error.status === 400) return fetchPlain();
+    throw error;
+  });
   await refreshDeclaration(signal);
   /** @type {Map<string, string>} The names of the directions, by their selectors. */
   const directions = new Map();
@@ -118,9 +152,12 @@ function buildColumns({ timestamps, mean, min, max }) {
   return /** @type {uPlot.AlignedData} */ ([0, 1, 2, 3].map((column) => rows.map((row) => row[column])));
 }
 
-/** Names each series by its sensor and the labels that tell it from the others. @param {{labels: Labels}[]} series */
-export function buildTitles(series) {
-  const names = ["__name__", ...splitLabels(series).varyingNames];
+/**
+ * Names each series by its sensor and the labels that tell it from the others.
+ * @param {{labels: Labels}[]} series @param {string[]} titleLabels These appear even if all series share them.
+ */
+export function buildTitles(series, titleLabels = []) {
+  const names = [...new Set(["__name__", ...splitLabels(series).varyingNames.filter((name) => !titleLabels.includes(name)), ...titleLabels])];
   return series.map(({ labels }) => names.map((name) => labels[name] ?? "").join(" ").trim());
 }
 
@@ -160,10 +197,10 @@ export class Plot {
   }
 
   /** @param {BucketAnswer} answer With at most MAX_LINES series. */
-  show({ series, step, range }) {
+  show({ series, step, range, titleLabels }) {
     this.#unfinishedStart = alignRange({ start: Date.now(), end: Date.now() }, step).start;
     this.#incompleteStarts = series.map(({ incompleteStart }) => incompleteStart ?? Infinity);
-    const titles = buildTitles(series);
+    const titles = buildTitles(series, titleLabels);
     const data = series.length > 0 ? uPlot.join(series.map(buildColumns)) : /** @type {uPlot.AlignedData} */ ([[]]);
     this.#range = range;
     if (this.#plot && this.#titles === JSON.stringify(titles)) return this.#plot.setData(data);
@@ -254,14 +291,19 @@ export class Plot {
 /** A card with the last minutes of one sensor, combined over its series. */
 export class RecentPlot {
   #match = "";
+  #nextRefreshTime = 0;
   #plot = new Plot(240, (range) => changeState({ view: "chart", match: this.#match, angles: readState().angles ?? "", ...formatRange(range) }));
   element = createCard(`Last ${RECENT_PERIOD}`, createNote(INCOMPLETE_NOTE), this.#plot.element);
 
   /** @param {Labels} sensor @param {AbortSignal} signal */
   async refresh(sensor, signal) {
+    if (performance.now() < this.#nextRefreshTime) return;
     const range = { start: Date.now() - parseDuration(RECENT_PERIOD), end: Date.now() };
     this.#match = formatSelector(sensor);
-    this.#plot.show(await fetchBuckets({ "match[]": this.#match, group_by: SENSOR_LABELS }, range, signal));
+    const answer = await fetchBuckets({ "match[]": this.#match, group_by: SENSOR_LABELS }, range, signal);
+    this.#plot.show(answer);
+    const readingCount = answer.series.flatMap(({ count }) => count).reduce((sum, count) => sum + count, 0);
+    this.#nextRefreshTime = performance.now() + Math.min(readingCount / MAX_READINGS_PER_MILLISECOND, MAX_RECENT_REFRESH_MILLISECONDS);
   }
 }
 

@@ -56,6 +56,11 @@ export function fetchSilent(match, signal) {
   return fetchReadings({ "match[]": match, silent_for: readSilentAge() }, signal);
 }
 
+/** Returns the last reading before end of each series. @param {string} match @param {number} end In Unix milliseconds. @param {AbortSignal} signal */
+export function fetchLastBefore(match, end, signal) {
+  return fetchReadings({ "match[]": match, end: new Date(end).toISOString(), max_series: String(MAX_SERIES) }, signal);
+}
+
 /** Returns one reading per series. The query for silent series also finds those with a wrong clock. @param {string} match @param {AbortSignal} signal */
 export async function fetchLatest(match, signal) {
   await refreshDeclaration(signal);

@@ -1,15 +1,19 @@
 // Finds farms and turbines by a part of their name.
 
-import { escapeRegExp, formatSelector, quoteName } from "./format.js";
+import { escapeRegExp, formatAlternatives, formatSelector, quoteName } from "./format.js";
 import { createElement, createLink, createNote, readState } from "./page.js";
 import { fetchLabelValues } from "./pickers.js";
 
 const MAX_RESULTS = 12;
 const TYPING_DELAY_MILLISECONDS = 200;
 
-/** Returns the state that shows all sensors of one turbine. @param {string} label @param {string} value */
-export function buildTurbineState(label, value) {
-  return { view: "latest", match: formatSelector({ [label]: value, _bucket: readState().bucket ?? "" }) };
+/**
+ * Returns the state that shows all sensors of one turbine. Another farm may have a turbine of that name. A source without a farm fits any.
+ * @param {string} label @param {string} value @param {string} farm Empty if unknown.
+ */
+export function buildTurbineState(label, value, farmLabel = "", farm = "") {
+  const matchers = farm ? [formatAlternatives(farmLabel, [farm, ""])] : [];
+  return { view: "latest", match: formatSelector({ [label]: value, _bucket: readState().bucket ?? "" }, ...matchers) };
 }
 
 /** @param {string[]} groupLabels @param {string} turbineLabel */

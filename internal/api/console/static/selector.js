@@ -8,12 +8,12 @@ export const SELECTOR_HELP = 'A selector names a sensor, labels or both, with va
 
 export function createSelectorForm(placeholder = 'power{turbine="t00412"}') {
   const input = createElement("input", {
-    id: "selector", value: readState().match ?? "", placeholder, ariaLabel: "Selector", spellcheck: false,
+    id: "selector", name: "match", value: readState().match ?? "", placeholder, ariaLabel: "Selector", spellcheck: false,
   });
   /** @param {Event} event */
   const onsubmit = (event) => {
     event.preventDefault();
-    changeState({ match: input.value.trim() });
+    changeState({});
   };
   return createElement("form", { className: "selector", onsubmit }, input, createElement("button", { id: "show", className: "primary" }, "Show"));
 }

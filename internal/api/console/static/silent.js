@@ -2,7 +2,7 @@
 
 import { createAgeCell, readSilentAge } from "./age.js";
 import { fetchJSON } from "./api.js";
-import { formatNumber, formatSelector } from "./format.js";
+import { formatCount, formatSelector } from "./format.js";
 import { showReadings } from "./latest.js";
 import { LOADING_TEXT, createCard, createElement, createLink, createNote, readState, updateChildren } from "./page.js";
 import { createBucketPickers, createSilentAgePicker } from "./pickers.js";
@@ -20,7 +20,7 @@ function buildTurbineRows(readings, farmLabel, turbineLabel) {
     const { [farmLabel]: farm, [turbineLabel]: turbine } = members[0].labels;
     return [
       farm ? { key: farm, create: () => createLink(farm, { view: "group", by: farmLabel, group: farm }) } : "",
-      turbine ? { key: turbine, create: () => createLink(turbine, buildTurbineState(turbineLabel, turbine)) } : `no ${turbineLabel}`,
+      turbine ? { key: turbine, create: () => createLink(turbine, buildTurbineState(turbineLabel, turbine, farmLabel, farm)) } : `no ${turbineLabel}`,
       createNumberCell(members.length),
       createAgeCell(members.reduce((newest, { timestamp }) => Math.max(newest, timestamp), -Infinity)),
     ];
@@ -40,7 +40,7 @@ export function createSilentView() {
     const [cluster, readings] = await Promise.all([fetchJSON("cluster", {}, signal), fetchSilent(formatSelector({ _bucket: bucket }, '__name__!=""'), signal)]);
     const farmLabel = cluster.locality_key || "farm";
     const rows = buildTurbineRows(readings, farmLabel, cluster.shard_key);
-    updateChildren(note, `Silent for ${readSilentAge()}: ${formatNumber(readings.length)} sensors of ${formatNumber(rows.length)} turbines.`);
+    updateChildren(note, `Silent for ${readSilentAge()}: ${formatCount(readings.length, "sensor")} of ${formatCount(rows.length, "turbine")}.`);
     turbines.show([farmLabel, cluster.shard_key, "Silent", "Least age"], rows);
     showReadings(sensors, readings);
     return REFRESH_MILLISECONDS;

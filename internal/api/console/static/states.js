@@ -1,14 +1,19 @@
 // The time that each farm or turbine has spent in each value of a sensor.
 
-import { chooseAnalysis, createPeriodToolbar } from "./analysis.js";
-import { fetchJSON } from "./api.js";
+import { chooseAnalysis, createPeriodToolbar, describeAnalysis, fetchAnalysis, resolveGap } from "./analysis.js";
 import { compareTexts, formatNumber, formatSelector, sortSeries } from "./format.js";
-import { LOADING_TEXT, createCard, createElement, createNote, readState, updateChildren } from "./page.js";
+import { LOADING_TEXT, createBadge, createCard, createElement, createNote, readState, updateChildren } from "./page.js";
 import { buildTitles } from "./plot.js";
+import { fetchLastBefore } from "./readings.js";
 import { explainEmptyAnswer } from "./selector.js";
 import { Table, createNumberCell } from "./table.js";
 
-/** @typedef {{labels: import("./api.js").Labels, seconds: number[], count: number[]}} StateTime It has one bucket. */
+/** @import {Labels} from "./api.js" */
+/** @typedef {{labels: Labels, seconds: number[], count: number[]}} StateTime It has one bucket. */
+
+const EXAMPLE_SELECTOR = 'operating_state{farm="f003"}';
+/** Shares that cover less than this fraction of their group's time get a warning. */
+const MIN_COVERAGE = 0.99;
 
 /** A state that was left at all never shows as 100%, nor one that was entered as 0%. @param {number} share @returns {import("./table.js").Cell} */
 function createShareCell(share) {
@@ -16,39 +21,57 @@ function createShareCell(share) {
   return { key: share, create: () => createElement("span", {}, createElement("progress", { value: share, ariaHidden: "true" }), text) };
 }
 
-/** Returns a row per group and state. @param {StateTime[]} stateTimes */
-function buildRows(stateTimes) {
-  const withoutState = stateTimes.map(({ labels: { _state: state = "", ...labels }, seconds, count }) => ({ labels, state, seconds: seconds[0], entryCount: count[0] }));
-  const groups = [...Map.groupBy(sortSeries(withoutState), ({ labels }) => formatSelector(labels)).values()];
-  const titles = buildTitles(groups.map(([first]) => first));
-  return groups.flatMap((members, index) => {
-    const coveredSeconds = members.reduce((sum, { seconds }) => sum + seconds, 0);
-    return members.toSorted((a, b) => compareTexts(a.state, b.state)).map(({ state, seconds, entryCount }) => [
-      titles[index], state, coveredSeconds > 0 ? createShareCell(seconds / coveredSeconds) : "",
-      ...[seconds / 3600, coveredSeconds / 3600, entryCount].map((number) => createNumberCell(number)),
-    ]);
+/**
+ * Returns each group's states, the hours that they cover, and the hours of the range summed over the group's series.
+ * @param {StateTime[]} stateTimes @param {{labels: Labels}[]} selected @param {import("./analysis.js").Analysis} analysis
+ */
+function buildGroups(stateTimes, selected, { start, end, groupLabels, titleLabels }) {
+  /** @param {{labels: Labels}} series */
+  const formatGroupKey = ({ labels }) => formatSelector(Object.fromEntries(groupLabels.map((name) => [name, labels[name] ?? ""])));
+  const seriesByGroup = Map.groupBy(selected, formatGroupKey);
+  const withoutState = stateTimes.map(({ labels: { _state: state = "", ...labels }, seconds, count }) => ({ labels, state, hours: seconds[0] / 3600, entryCount: count[0] }));
+  const groups = [...Map.groupBy(sortSeries(withoutState), formatGroupKey)];
+  const titles = buildTitles(groups.map(([, [first]]) => first), titleLabels);
+  return groups.map(([key, states], index) => {
+    const coveredHours = states.reduce((sum, { hours }) => sum + hours, 0);
+    const totalHours = Math.max(coveredHours, (seriesByGroup.get(key)?.length ?? 1) * (Math.min(end, Date.now()) - start) / 3_600_000);
+    return { title: titles[index], states, coveredHours, totalHours, isPartial: coveredHours < MIN_COVERAGE * totalHours };
   });
+}
+
+/** Returns a row per state of a group. @param {ReturnType<typeof buildGroups>[number]} group */
+function buildRows({ title, states, coveredHours, totalHours, isPartial }) {
+  const coverage = `${formatNumber(coveredHours)} of ${formatNumber(totalHours)}`;
+  return states.toSorted((a, b) => compareTexts(a.state, b.state)).map(({ state, hours, entryCount }) => [
+    title, state, coveredHours > 0 ? createShareCell(hours / coveredHours) : "", createNumberCell(hours),
+    { key: coveredHours, create: () => isPartial ? createBadge(coverage, "warning") : coverage }, createNumberCell(entryCount),
+  ]);
 }
 
 /** @returns {import("./page.js").View} */
 export function createStatesView() {
   const { match } = readState();
   const toolbar = createElement("div", { className: "toolbar" });
-  const note = createNote(match ? LOADING_TEXT : 'Enter the selector of an integer, boolean or string sensor, such as status{farm="f003"}.');
+  const note = createNote(match ? LOADING_TEXT : `Enter the selector of an integer, boolean or string sensor, such as ${EXAMPLE_SELECTOR}.`);
+  const warning = createElement("p", { className: "warning" });
   const table = new Table();
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     if (!match) return Infinity;
-    const { parameters, controls } = await chooseAnalysis(match, 1000, signal);
+    const { analysis: requested, controls } = await chooseAnalysis(match, 1000, signal);
     if (!toolbar.hasChildNodes()) toolbar.append(...controls);
-    const { series } = await fetchJSON("states", parameters, signal);
-    table.show(["Series", "State", "Share", "Hours", "Covered hours", "Entries"], buildRows(series));
-    const periodHours = formatNumber((Date.parse(parameters.end) - Date.parse(parameters.start)) / 3_600_000);
-    updateChildren(note, series.length > 0
-      ? `A share is of the covered hours, which leave out gaps over ${parameters.max_gap}. One series without a gap covers ${periodHours} hours.`
-      : await explainEmptyAnswer(match, "No reading covers any time of this period.", signal));
+    const selected = await fetchLastBefore(match, requested.end, signal);
+    const { series, analysis } = await fetchAnalysis("states", { ...requested, gap: await resolveGap(requested, selected, true, signal) }, {}, signal);
+    const groups = buildGroups(series, selected, analysis);
+    table.show(["Series", "State", "Share", "Hours", "Covered hours", "Entries"], groups.flatMap(buildRows));
+    const [leastCovered] = groups.filter(({ isPartial }) => isPartial).sort((a, b) => a.coveredHours / a.totalHours - b.coveredHours / b.totalHours);
+    const cause = analysis.conditions.length > 0 ? "The other hours have no reading, or do not satisfy Where." : "The state in the other hours is unknown.";
+    updateChildren(warning, leastCovered
+      ? `The shares of ${leastCovered.title} cover only ${formatNumber(leastCovered.coveredHours)} of ${formatNumber(leastCovered.totalHours)} hours. ${cause}` : "");
+    updateChildren(note, series.length > 0 ? `A share is of the covered hours. ${describeAnalysis(analysis)}`
+      : await explainEmptyAnswer(match, `No reading covers any time of this period. ${describeAnalysis(analysis)}`, signal));
     return Infinity;
   }
-  return { element: createElement("div", {}, createPeriodToolbar('status{farm="f003"}'), toolbar, createCard("", note, table.element)), refresh };
+  return { element: createElement("div", {}, createPeriodToolbar(EXAMPLE_SELECTOR), toolbar, createCard("", note, warning, table.element)), refresh };
 }

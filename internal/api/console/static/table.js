@@ -3,7 +3,7 @@
 import { compareTexts, formatNumber } from "./format.js";
 import { createElement, updateChildren } from "./page.js";
 
-/** @typedef {string | {key: string | number, create: () => Node | string}} Cell A cell sorts by its key. The filter searches text keys. */
+/** @typedef {string | {key: string | number | bigint, create: () => Node | string}} Cell A cell sorts by its key. The filter searches text keys. */
 
 const PAGE_ROW_COUNT = 50;
 
@@ -12,15 +12,22 @@ function getKey(cell) {
   return typeof cell === "string" ? cell : cell.key;
 }
 
-/** Sorts numbers before texts. @param {string | number} a @param {string | number} b */
+/** Sorts numbers before texts. @param {string | number | bigint} a @param {string | number | bigint} b */
 function compareKeys(a, b) {
   if (typeof a === "string") return typeof b === "string" ? compareTexts(a, b) : 1;
-  return typeof b === "string" ? -1 : a - b;
+  return typeof b === "string" ? -1 : Number(a > b) - Number(a < b);
 }
 
 /** @param {number | null} number Null if unknown. @returns {Cell} */
 export function createNumberCell(number, format = formatNumber) {
   return number === null ? "unknown" : { key: number, create: () => format(number) };
+}
+
+/** A narrow screen shows the title inside the cell. @param {Cell} cell @param {string} title */
+function createCellElement(cell, title) {
+  const element = createElement("td", {}, typeof cell === "string" ? cell : cell.create());
+  element.dataset.title = title;
+  return element;
 }
 
 export class Table {
@@ -83,6 +90,6 @@ export class Table {
     updateChildren(this.#table,
       createElement("thead", {}, createElement("tr", {}, ...headers)),
       createElement("tbody", {}, ...pageRows.map((cells) =>
-        createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, typeof cell === "string" ? cell : cell.create()))))));
+        createElement("tr", {}, ...cells.map((cell, index) => createCellElement(cell, this.#titles[index]))))));
   }
 }
