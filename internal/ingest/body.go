@@ -94,7 +94,11 @@ func (r *requestState) receiveBody(protocol Protocol, request *Request) ([]byte,
 	if decompress == nil || len(body) == 0 {
 		return body, nil
 	}
-	defer r.freeBuffer(body)
+	if r.mayNeedPieces(protocol, request, body) {
+		r.compressedBody = body
+	} else {
+		defer r.freeBuffer(body)
+	}
 	plain, err := decompress(&r.reservation, body)
 	if err != nil {
 		return nil, classifyError(err, Invalid, "the request body is not valid "+request.Encoding)

@@ -45,3 +45,22 @@ func TestLinesBeforeAClosingQuoteAreStringContent(t *testing.T) {
 	requireWritten(t, newTestWriter(engine), newRequest("m s=\"cut\nm v=1 1\n# size 5\" 9"))
 	requireReadings(t, engine, readings{{Series: "s{_measurement=m}", Timestamp: 9}: `"cut\nm v=1 1\n# size 5"`})
 }
+
+func TestWholeLinesBetweenTwoCutLinesAreListed(t *testing.T) {
+	for _, last := range []string{`m,turbine=t1 s="`, "m v=2i,s=\"\r", `other\ name s=" `} {
+		engine := &ingesttest.Engine{}
+		failure := requireClass(t, newTestWriter(engine).WriteLines(newRequest("m s=\"cut\nm v=1 1\nm v=2.5,b=true\n"+last+"\nm after=1 5\n")), Invalid)
+		if lines := failure.Lines; len(lines) != 1 || lines[0].Line != 1 || lines[0].LastLine != 4 {
+			t.Fatalf("invalid lines = %+v, expected the lines 1 to 4", lines)
+		}
+		requireReadings(t, engine, readings{{Series: "after{_measurement=m}", Timestamp: 5}: "1"})
+	}
+}
+
+func TestStringThatResemblesCutLinesStaysValid(t *testing.T) {
+	for _, body := range []string{
+		"m s=\"cut\nm v=1 1\nm s=\" 9", "m s=\"cut\nm v=1 1\nm s=\",v=1", "m s=\"log\nm v=1 1\nQUJD==\"", "m s=\"log\nplain text\nerror code=\"", "m s=\"a\nm v=1 1\nm v=2 2\"",
+	} {
+		requireWritten(t, newTestWriter(&ingesttest.Engine{}), newRequest(body))
+	}
+}

@@ -86,11 +86,12 @@ const (
 	causeSeriesLimit
 	causeDirectoryLimit
 	causeEarlierAttempt
+	causeScope
 	causeCount
 )
 
 var causeNames = [causeCount]string{
-	"", "syntax", "name", "value", "timestamp", "missing_timestamp", "size_limit", "retention", "series_limit", "directory_limit", "earlier_attempt",
+	"", "syntax", "name", "value", "timestamp", "missing_timestamp", "size_limit", "retention", "series_limit", "directory_limit", "earlier_attempt", "scope",
 }
 
 // lineProblem is an unformatted InvalidLine, which costs no allocation.

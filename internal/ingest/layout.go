@@ -114,11 +114,12 @@ func (d *dictionary) findSlot(text paddedText, position int) int {
 	}
 }
 
-// appendEscapedName appends the only text that parses to the field name, and an equals sign.
+// appendEscapedName appends the shortest text that parses to the field name, and an equals sign.
+// The only other spellings escape further quotes. A line with one is parsed without the cache.
 func appendEscapedName(dst, name []byte) []byte {
 	copied := 0
 	for index, character := range name {
-		if character <= '=' && (character == ',' || character == '=' || character == ' ') {
+		if character <= '=' && (character == ',' || character == '=' || character == ' ' || character == '"' && index > 0 && name[index-1] == '\\') {
 			dst = append(append(dst, name[copied:index]...), '\\')
 			copied = index
 		}

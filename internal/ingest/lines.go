@@ -50,7 +50,7 @@ const lookaheadBytes = 64 << 10
 func (p *lineParser) parseLines(text paddedText) error {
 	p.text = text
 	p.scan.text = text
-	p.line = 1
+	p.line = 1 + p.request.precedingLineCount
 	p.mayPrefetch = p.request.mayPrefetchSources()
 	defer p.dropReferences()
 	position := len(text) - len(bytes.TrimPrefix(text, byteOrderMark))
@@ -118,7 +118,9 @@ func (p *lineParser) parseUncachedLine(index int) int {
 	}
 	newline, problem := p.parseNamedLine(start, hash)
 	if problem.cause != causeNone {
-		newline = p.skipInvalidLine(start)
+		if problem.cause != causeScope {
+			newline = text.skipInvalidLine(start)
+		}
 		p.stringLineCount = bytes.Count(text[start:newline], []byte{'\n'})
 		p.request.rejectLine(p.line, problem, text[start:newline])
 	}

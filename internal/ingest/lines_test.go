@@ -66,7 +66,7 @@ var controlEscapeMarker = strings.NewReplacer(`\n`, `\`+escapeMarker+"n", `\r`, 
 func removeMarkers(text string) string { return strings.ReplaceAll(text, escapeMarker, "") }
 
 // decodeWithReference decodes text with InfluxData's decoder and this project's
-// rules on tags. ok is false if any line is invalid. Missing timestamps become 0.
+// rules on tags and on quotes in field keys. ok is false if any line is invalid. Missing timestamps become 0.
 func decodeWithReference(text string) (decoded readings, hasAllTimestamps, ok bool) {
 	decoded = readings{}
 	hasAllTimestamps = true
@@ -85,7 +85,7 @@ func decodeWithReference(text string) (decoded readings, hasAllTimestamps, ok bo
 			if name == nil {
 				break
 			}
-			values[ingesttest.FormatSeries([]byte(removeMarkers(string(name))), key)] = formatReferenceValue(value)
+			values[ingesttest.FormatSeries([]byte(strings.ReplaceAll(removeMarkers(string(name)), `\"`, `"`)), key)] = formatReferenceValue(value)
 		}
 		timestamp, err := decoder.Time(lineprotocol.Nanosecond, time.Time{})
 		if err != nil {
@@ -310,5 +310,17 @@ func TestInvalidLinesAreNamedAndValidOnesKept(t *testing.T) {
 	}
 	if recent := writer.RecentRejections(nil); len(recent) != 2*len(expected) || recent[len(recent)-1].Text != "m v=NaN 2" {
 		t.Fatalf("recent rejections = %v, expected %d, the oldest for the NaN", recent, 2*len(expected))
+	}
+}
+
+func TestBackslashEscapesAQuoteInAFieldKey(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := newTestWriter(engine)
+	for range 3 { // Each spelling meets the others in the cache.
+		for _, test := range [][2]string{{`a\\"b`, `a\"b`}, {`a\"b`, `a"b`}, {`a"b`, `a"b`}, {`\"\\\"`, `"\\"`}} {
+			engine.ClearReadings()
+			requireWritten(t, writer, newRequest(`m\",t=\" `+test[0]+"=1 1"))
+			requireReadings(t, engine, readings{{Series: test[1] + `{_measurement=m\",t=\"}`, Timestamp: 1}: "1"})
+		}
 	}
 }

@@ -20,6 +20,7 @@ var (
 	errField            = errors.New("expected a field of the form name=value")
 	errAfterValue       = errors.New("expected a comma, a space or the end of the line after a field value")
 	errUnclosedString   = errors.New("the string has no closing quote")
+	errCutLines         = errors.New("the string holds whole lines between two that seem cut; if it is one value, give its line a timestamp")
 	errStringEncoding   = errors.New("the string is not valid UTF-8")
 	errStringSize       = fmt.Errorf("the string exceeds the limit of %d bytes", row.MaxStringBytes)
 	errSourceSize       = fmt.Errorf("the measurement and tags exceed the limit of %d bytes", row.MaxKeyBytes)
@@ -42,7 +43,7 @@ func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, pr
 	output, fieldCount, newline, problem := p.encodeNamedLine(start)
 	if problem.cause == causeNone {
 		p.request.addNamedRow(output, p.key, hash, p.line, fieldCount)
-	} else { // A malformed line names no series, and must not cost a scoped writer its other lines.
+	} else if problem.cause != causeScope { // A malformed line names no series, and must not cost a scoped writer its other lines.
 		p.request.scopeViolation = earlierViolation
 	}
 	return newline, problem
@@ -57,18 +58,19 @@ func (p *lineParser) encodeNamedLine(start int) (output []byte, fieldCount, newl
 	}
 	output = row.BeginNamedRow(p.request.rows, p.key)
 	p.values = p.values[:0]
+	var scopeErr error
 	for position = text.skipSpaces(position); ; position++ {
 		var name []byte
 		p.unescaped = p.unescaped[:0]
-		name, position = p.cutToken(position, '=')
+		name, position = p.cutEscapedToken(position, '=', '"')
 		if text.byteAt(position) != '=' {
 			return nil, 0, 0, lineProblem{cause: causeSyntax, subject: name, err: errField}
 		}
 		if err := row.ValidateFieldName(name); err != nil {
 			return nil, 0, 0, lineProblem{cause: causeName, err: err}
 		}
-		if fieldCount == 0 || p.request.scope.HasFieldMatchers() {
-			p.request.checkSeries(p.key, name, p.line)
+		if scopeErr == nil && (fieldCount == 0 || p.request.scope.HasFieldMatchers()) {
+			scopeErr = p.request.checkSeries(p.key, name, p.line)
 		}
 		fieldCount++
 		if fieldCount > MaxLineFields {
@@ -90,6 +92,9 @@ func (p *lineParser) encodeNamedLine(start int) (output []byte, fieldCount, newl
 	}
 	if newline-start > MaxLineBytes {
 		return nil, 0, 0, lineProblem{cause: causeLimit, err: errLineSize}
+	}
+	if scopeErr != nil {
+		return nil, 0, newline, lineProblem{cause: causeScope, err: scopeErr}
 	}
 	valuesOffset := len(output) - len(p.request.rows)
 	output = append(output, p.values...)
@@ -158,6 +163,11 @@ func appendSourceKey(key, bucket []byte, tags []tag) ([]byte, lineProblem) {
 // cutToken returns the unescaped name or tag value at start. It ends at a control
 // character or at an unescaped comma, space or delimiter.
 func (p *lineParser) cutToken(start int, delimiter byte) (token []byte, end int) {
+	return p.cutEscapedToken(start, delimiter, delimiter)
+}
+
+// cutEscapedToken is cutToken for a token in which a backslash also escapes escapable, which does not end it.
+func (p *lineParser) cutEscapedToken(start int, delimiter, escapable byte) (token []byte, end int) {
 	text := p.text
 	unescapedStart := len(p.unescaped)
 	copied := start
@@ -170,7 +180,7 @@ func (p *lineParser) cutToken(start int, delimiter byte) (token []byte, end int)
 		if character != '\\' {
 			continue
 		}
-		if next := text.byteAt(end + 1); next == ',' || next == ' ' || next == delimiter {
+		if next := text.byteAt(end + 1); next == ',' || next == ' ' || next == delimiter || next == escapable {
 			p.unescaped = append(p.unescaped, text[copied:end]...)
 			end++
 			copied = end
@@ -197,6 +207,9 @@ func (p *lineParser) appendString(output []byte, start int) (extended []byte, en
 		newlineCount := bytes.Count(content, []byte{'\n'})
 		if newlineCount > 0 && isTerminator(p.text.byteAt(quote+1)) && linesplit.IsOpeningQuote(p.text, quote) {
 			return output, 0, errUnclosedString
+		}
+		if newlineCount > 1 && linesplit.JoinsCutLines(p.text, start, quote) {
+			return output, 0, errCutLines
 		}
 		p.stringLineCount += newlineCount
 		content = p.unescapeString(content)
@@ -256,8 +269,7 @@ func (t paddedText) findNewline(position int) int {
 // skipInvalidLine returns the position of the newline that ends the invalid line at
 // start. It skips well-formed strings, so that their content never parses as lines,
 // but not a string that lacks its closing quote, so that the next lines are kept.
-func (p *lineParser) skipInvalidLine(start int) int {
-	t := p.text
+func (t paddedText) skipInvalidLine(start int) int {
 	position := t.findPrefixEnd(start)
 	for ; t.byteAt(position) != '\n'; position++ {
 		if t.byteAt(position) != '=' || t.byteAt(position+1) != '"' {

@@ -97,7 +97,7 @@ func unescapeName(escaped []byte) string {
 	escaped = escaped[:len(escaped)-1]
 	name := make([]byte, 0, len(escaped))
 	for _, character := range escaped {
-		if character == ',' || character == '=' || character == ' ' {
+		if character == ',' || character == '=' || character == ' ' || character == '"' && len(name) > 0 && name[len(name)-1] == '\\' {
 			name = name[:len(name)-1]
 		}
 		name = append(name, character)

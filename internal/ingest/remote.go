@@ -179,13 +179,17 @@ func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, sourc
 	encoded := current.encoded
 	if source.layout == nil {
 		problem, err := p.parseLabels(encoded[:current.labelsEnd])
+		if problem.cause == causeNone && err == nil {
+			if scopeErr := p.request.checkSeries(p.key, p.name, p.ordinal); scopeErr != nil {
+				problem = lineProblem{cause: causeScope, err: scopeErr}
+			}
+		}
 		if problem.cause != causeNone {
 			p.request.rejectLine(p.ordinal, problem, p.name)
 		}
 		if problem.cause != causeNone || err != nil {
 			return err
 		}
-		p.request.checkSeries(p.key, p.name, p.ordinal)
 	}
 	if current.hasOnlyOneSample {
 		return p.parseSample(encoded[current.samplesStart+2:], source, hash)

@@ -54,7 +54,12 @@ func (r *requestState) runParser(body []byte, parse func() error) error {
 	if err := parse(); err != nil {
 		return err
 	}
-	return r.checkParsedScope()
+	if err := r.checkParsedScope(); !errors.Is(err, errForeignSources) {
+		return err
+	}
+	r.resetRows()
+	r.key.MaxTimestamp = math.MinInt64
+	return r.runParser(body, parse)
 }
 
 // checkUncachedLimits returns errMayExceedLimits unless the staged rows would be within every limit if all had names.

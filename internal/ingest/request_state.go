@@ -9,7 +9,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
-	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -20,6 +19,7 @@ import (
 type requestState struct {
 	reservation
 	rejections
+	scopeState
 	writer *Writer
 	cache  *sourceCache
 	parser lineParser
@@ -37,8 +37,10 @@ type requestState struct {
 	retentionFloor int64
 	hasOldRows     bool
 	readingCount   int
-	scope          *scope.Scope
-	scopeViolation *Error // Set by checkSeries.
+	// precedingLineCount is the number of lines before the body, if that is a piece of a larger one.
+	precedingLineCount int
+	// compressedBody is the body as received, if writeLinesInPieces may need it.
+	compressedBody []byte
 	// refusesPartialWrite is Request.RefusesPartialWrite.
 	refusesPartialWrite bool
 	// hasMalformedLines means that the parser has rejected lines.
@@ -113,7 +115,7 @@ func (r *requestState) saveOldLines(body []byte) {
 		return
 	}
 	r.savedTexts = map[int][]byte{}
-	bodyLine := 1
+	bodyLine := 1 + r.precedingLineCount
 	r.visitStagedRows(func(record *rowRecord, encoded []byte) {
 		if len(r.savedTexts) < MaxReportedLines && row.Row(encoded).Timestamp() < r.retentionFloor {
 			for ; bodyLine < int(record.line); bodyLine++ {
@@ -269,6 +271,7 @@ const maxPooledBytes = 4 << 20
 // release returns the state and its resources to the writer.
 func (r *requestState) release() {
 	r.releaseAll()
+	r.compressedBody = nil
 	if max(r.recordBytes(), 4*cap(r.resolvedIndexes), 128*cap(r.resolvedRows), cap(r.parser.values), cap(r.parser.unescaped), cap(r.parser.key), r.joiner.SizeBytes()) > maxPooledBytes {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
@@ -26,21 +27,64 @@ import (
 //   - Each scope has its own entries in the source cache, so a cached line has passed it before, and costs nothing more.
 //   - checkFarms asks the leaders whether a turbine belongs to another farm.
 //   - A leader checks the IDs of a binary request, which only it can name: store.Store.CheckScope.
+//
+// A collector repeats or discards a refused batch as a whole, so a line outside the scope is only an invalid line. A request with a batch ID
+// is still refused as a whole: its retry under a wider scope would count as a duplicate, and the omitted lines as stored.
 
-var errOutsideScope = errors.New("the series is outside the scope of the token")
+var (
+	errOutsideScope = errors.New("the series is outside the scope of the token")
+	// errForeignSources means that checkFarms has added to foreignSources, so the request must be parsed again.
+	errForeignSources = errors.New("a staged row claims the turbine of another farm")
+)
 
-// checkSeries records the first series of a request that is outside its scope, in scopeViolation.
-func (r *requestState) checkSeries(sourceKey, field []byte, line int) {
-	if r.scope == nil || r.scopeViolation != nil || r.scope.ContainsSeries(sourceKey, unsafe.String(unsafe.SliceData(field), len(field))) {
-		return
+// scopeState is the part of a requestState that enforces Request.Scope.
+type scopeState struct {
+	scope          *scope.Scope
+	scopeViolation *Error // Set by checkSeries.
+	// omitsForeignLines means that the lines within the scope are stored despite a scopeViolation.
+	omitsForeignLines bool
+	// repeatsForbiddenBatch is Request.RepeatsForbiddenBatch.
+	repeatsForbiddenBatch bool
+	// foreignSources has the leader's reason for each turbine and farm that checkFarms has found to be refused.
+	foreignSources map[sharding.Key]error
+}
+
+func newScopeState(protocol Protocol, request *Request) scopeState {
+	return scopeState{
+		scope: request.Scope, repeatsForbiddenBatch: request.RepeatsForbiddenBatch,
+		omitsForeignLines: protocol != Binary && request.BatchID == "" && !request.RefusesPartialWrite,
+	}
+}
+
+// checkSeries returns an error if the scope does not permit a series. It records the first such series of a request in scopeViolation.
+func (r *requestState) checkSeries(sourceKey, field []byte, line int) (err error) {
+	switch {
+	case r.scope == nil:
+	case !r.scope.ContainsSeries(sourceKey, unsafe.String(unsafe.SliceData(field), len(field))):
+		err = errOutsideScope
+	case len(r.foreignSources) > 0:
+		err = r.foreignSources[findTurbineAndFarm(r.writer.layout, sourceKey)]
+	}
+	if err == nil || r.scopeViolation != nil {
+		return err
 	}
 	builder := labels.NewScratchBuilder(8)
 	for name, value, rest, ok := row.CutLabel(sourceKey); ok; name, value, rest, ok = row.CutLabel(rest) {
 		builder.Add(string(name), string(value))
 	}
 	series := fmt.Sprintf("%.64s%.192s", field, builder.Labels().String())
-	r.scopeViolation = newError(Forbidden, "line %d: %s: %v; nothing was stored", line, series, errOutsideScope)
-	r.scopeViolation.Lines = []InvalidLine{{Line: line, Cause: "scope", Message: errOutsideScope.Error(), Text: series}}
+	r.scopeViolation = newScopeError("line %d: %s: %v", line, series, err)
+	r.scopeViolation.Lines = []InvalidLine{{Line: line, Cause: causeNames[causeScope], Message: err.Error(), Text: series}}
+	return err
+}
+
+func newScopeError(format string, arguments ...any) *Error {
+	return newError(Forbidden, format+binarywrite.ScopeRefusalSuffix, arguments...)
+}
+
+func findTurbineAndFarm(layout sharding.Layout, sourceKey []byte) sharding.Key {
+	layout.LocalityKey = scope.FindFarmKey(layout)
+	return layout.FindKey(sourceKey)
 }
 
 // namedSources holds the source key of one named row for each turbine and farm of a request.
@@ -48,15 +92,14 @@ type namedSources map[sharding.Key][]byte
 
 func (s namedSources) addRow(layout sharding.Layout, named row.Row) {
 	sourceKey, _ := named.Names()
-	layout.LocalityKey = scope.FindFarmKey(layout)
-	if key := layout.FindKey(sourceKey); key.Turbine != 0 && key.Farm != 0 {
+	if key := findTurbineAndFarm(layout, sourceKey); key.Turbine != 0 && key.Farm != 0 {
 		s[key] = sourceKey
 	}
 }
 
-// checkParsedScope returns an error unless the scope permits all lines that a parser has seen.
+// checkParsedScope returns an error unless the staged rows may be written.
 func (r *requestState) checkParsedScope() error {
-	if r.scopeViolation != nil {
+	if r.scopeViolation != nil && (!r.omitsForeignLines || len(r.records) == 0 && !r.repeatsForbiddenBatch) {
 		return r.scopeViolation
 	} else if r.scope == nil || len(r.namedHashes) == 0 {
 		return nil
@@ -67,10 +110,14 @@ func (r *requestState) checkParsedScope() error {
 			sources.addRow(r.writer.layout, encoded)
 		}
 	})
+	foreignCount := len(r.foreignSources)
 	if err := r.checkFarms(sources); err != nil || len(sources) == 0 {
 		return err
 	}
-	return r.acquireSlot()
+	if err := r.acquireSlot(); err != nil || len(r.foreignSources) == foreignCount {
+		return err
+	}
+	return errForeignSources
 }
 
 // checkBinaryScope is checkParsedScope for binaryParts.
@@ -89,35 +136,40 @@ func (r *requestState) checkBinaryScope() error {
 			for sourceKey, names := current.Names(); len(names) > 0; {
 				var name []byte
 				name, names = row.NextName(names)
-				r.checkSeries(sourceKey, name, line)
+				if r.checkSeries(sourceKey, name, line) != nil {
+					return r.scopeViolation
+				}
 			}
 			sources.addRow(r.writer.layout, current)
 		}
 	}
-	if r.scopeViolation != nil {
-		return r.scopeViolation
-	}
 	return r.checkFarms(sources)
 }
 
-// checkFarms returns an error if a leader would refuse one of sources with store.ErrOtherFarm. It gives up the slots unless sources is empty.
+// checkFarms returns an error if a leader would refuse one of sources with store.ErrOtherFarm. With omitsForeignLines,
+// it adds those to foreignSources instead. It gives up the slots unless sources is empty.
 func (r *requestState) checkFarms(sources namedSources) error {
 	if len(sources) == 0 {
 		return nil
 	}
 	r.releaseSlots()
-	for {
-		checks, err := r.buildFarmChecks(sources)
+	for isPerSource := false; ; {
+		checks, err := r.buildFarmChecks(sources, isPerSource)
 		if err != nil || len(checks) == 0 {
 			return err
 		}
 		r.writer.config.Engine.Write(checks, r.deadline, r.isBackfill())
-		needsRetry := false
+		needsRetry, isRefused := false, false
 		for index := range checks {
 			switch check := &checks[index]; {
 			case check.Outcome == replica.Absent:
+			case check.Outcome == replica.Forbidden && !r.omitsForeignLines:
+				return newScopeError("%s", check.Reason)
+			case check.Outcome == replica.Forbidden && !isPerSource: // A leader reports only the first source that it refuses.
+				needsRetry, isRefused = true, true
 			case check.Outcome == replica.Forbidden:
-				return newError(Forbidden, "%s; nothing was stored", check.Reason)
+				sourceKey, _ := row.Row(check.Command[row.BatchHeaderBytes:]).Names()
+				r.foreignSources[findTurbineAndFarm(r.writer.layout, sourceKey)] = errors.New(check.Reason)
 			case (check.Outcome == replica.StaleEpoch || check.Outcome == replica.Unknown) && time.Now().Before(r.deadline):
 				r.observeEpoch(check)
 				needsRetry = true
@@ -128,11 +180,15 @@ func (r *requestState) checkFarms(sources namedSources) error {
 		if err != nil || !needsRetry {
 			return err
 		}
+		isPerSource = isPerSource || isRefused
+		if isPerSource && r.foreignSources == nil {
+			r.foreignSources = map[sharding.Key]error{}
+		}
 	}
 }
 
-// buildFarmChecks returns a lookup without a batch ID for each shard that has a turbine of sources.
-func (r *requestState) buildFarmChecks(sources namedSources) (checks []replica.Part, err error) {
+// buildFarmChecks returns a lookup without a batch ID for each shard that has a turbine of sources or, with isPerSource, for each such source.
+func (r *requestState) buildFarmChecks(sources namedSources, isPerSource bool) (checks []replica.Part, err error) {
 	sourceKeys := slices.Collect(maps.Values(sources))
 	routes, err := r.lookUpRoutes(sourceKeys)
 	if err != nil {
@@ -142,7 +198,10 @@ func (r *requestState) buildFarmChecks(sources namedSources) (checks []replica.P
 		if route.Shard == sharding.NoShard {
 			continue
 		}
-		index := slices.IndexFunc(checks, func(check replica.Part) bool { return check.Shard == route.Shard })
+		index := -1
+		if !isPerSource {
+			index = slices.IndexFunc(checks, func(check replica.Part) bool { return check.Shard == route.Shard })
+		}
 		if index < 0 {
 			index = len(checks)
 			header := row.BatchHeader{HasNamedRows: true, IsLookup: true, Epoch: route.Epoch}
@@ -224,7 +283,7 @@ func (r *requestState) checkDemands(demands []sharding.Demand) error {
 			return values != nil && !slices.ContainsFunc(values, func(value string) bool { return sharding.HashName([]byte(value)) == hash })
 		}
 		if !slices.ContainsFunc(r.scope.Selectors(), func(matchers []*labels.Matcher) bool { return !slices.ContainsFunc(matchers, isContradicted) }) {
-			return newError(Forbidden, "the %s or %s of a row is outside the scope of the token; nothing was stored", layout.LocalityKey, layout.ShardKey)
+			return newScopeError("the %s or %s of a row is outside the scope of the token", layout.LocalityKey, layout.ShardKey)
 		}
 	}
 	return nil

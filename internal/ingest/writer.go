@@ -153,6 +153,11 @@ type Request struct {
 	AccessDelay   time.Duration // The time that the check of its token took, which counts against its timeout.
 	// Scope, unless nil, holds the series that the request may write.
 	Scope *scope.Scope
+	// RepeatsForbiddenBatch means that the client would send no later batch after an error of the class Forbidden.
+	// If all its lines are outside Scope, they are therefore reported as invalid.
+	RepeatsForbiddenBatch bool
+	// DiscardsLargeBatch means that the client may not divide its batch after an error of the class TooLarge; see writeLinesInPieces.
+	DiscardsLargeBatch bool
 	// IsAbandoned, unless nil, reports whether the client has disconnected.
 	IsAbandoned func() bool
 	// RefusesPartialWrite means that no line is stored if one is invalid, or exceeds a limit.
@@ -166,16 +171,20 @@ type Request struct {
 // WriteLines writes line protocol. It returns nil once every line is persisted on a majority.
 func (w *Writer) WriteLines(request *Request) error {
 	return w.handleRequest(LineProtocol, request, func(r *requestState, body []byte) error {
-		parser := &r.parser
-		parser.precision = cmp.Or(request.Precision, time.Nanosecond)
-		now := time.Now().UnixNano()
-		parser.defaultTimestamp = now - now%int64(max(parser.precision, 1))
-		return r.writeParsedRows(request, LineProtocol, parser.precision, body, func() error {
-			parser.namespace = r.buildNamespace(LineProtocol)
-			r.hasTextLines = true
-			r.spellingBytes = len(body)
-			return parser.parseLines(padText(body))
-		})
+		return r.writeLines(request, body, time.Now())
+	})
+}
+
+// writeLines writes body. now is the time of the lines without a timestamp.
+func (r *requestState) writeLines(request *Request, body []byte, now time.Time) error {
+	parser := &r.parser
+	parser.precision = cmp.Or(request.Precision, time.Nanosecond)
+	parser.defaultTimestamp = now.UnixNano() - now.UnixNano()%int64(max(parser.precision, 1))
+	return r.writeParsedRows(request, LineProtocol, parser.precision, body, func() error {
+		parser.namespace = r.buildNamespace(LineProtocol)
+		r.hasTextLines = true
+		r.spellingBytes = len(body)
+		return parser.parseLines(padText(body))
 	})
 }
 
@@ -197,7 +206,8 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(r
 func (w *Writer) runRequest(protocol Protocol, request *Request, write func(r *requestState, body []byte) error) error {
 	r := w.requestStates.Get().(*requestState)
 	defer r.release()
-	r.scope, r.scopeViolation = request.Scope, nil
+	r.scopeState = newScopeState(protocol, request)
+	r.precedingLineCount = 0
 	r.minLimitBytes = 0
 	if protocol == Binary {
 		r.minLimitBytes = maxBinaryRequestBytes
@@ -209,6 +219,9 @@ func (w *Writer) runRequest(protocol Protocol, request *Request, write func(r *r
 		if err == nil {
 			err = write(r, body)
 		}
+		if r.compressedBody != nil && isTooLarge(err) {
+			err = r.writeLinesInPieces(request)
+		}
 	}
 	if err == nil {
 		w.metrics.countWritten(protocol, r)
@@ -216,7 +229,7 @@ func (w *Writer) runRequest(protocol Protocol, request *Request, write func(r *r
 		if protocol != Binary { // Binary results name their rows.
 			err = invalid
 		}
-	} else if r.scopeViolation != nil {
+	} else if r.scopeViolation != nil && errors.Is(err, r.scopeViolation) {
 		w.rejectionLog.addLines(request, r.scopeViolation.Lines)
 	}
 	return err

@@ -82,3 +82,21 @@ An independent model's mutation test showed that the deadline test accepted any 
 1 ns per call, half the time, and 1 ns too much each fail it.
 
 **Since the [minimum format](../minimum-format.md),** the code and the `TestKnownIssue` tests above that concern releases before 0.5.0 are gone. docs/installation.md lists what an upgrade still needs.
+
+## Two cut lines with status 204
+
+**Found by** an independent model's test on real processes. One line was cut inside its string, and a later one right after its opening quote. The 100 whole lines between them became a string, with status 204.
+
+**Cause.** That body is also a valid line without a timestamp, byte for byte. No parser can store both meanings.
+
+**Fix.** `linesplit.JoinsCutLines` makes that line invalid if it has no timestamp, its last string holds a whole line, and that string ends like a line up to a field's `=`.
+The answer is 400, and lists the whole range with `last_line`. A batch with an ID never stores a line without a timestamp, so no retry changes its greatest timestamp across the upgrade. Nor does `import`.
+
+**Rejected:** storing the lines in between. Text inside a valid string could then write readings.
+
+**Cost.** A valid string of exactly that shape needs a timestamp. Other lines pay nothing unless a string has two newlines and a final `=`.
+
+**What remains.** If the text after the later quote reads as a timestamp or as fields, the body is what a client library sends for a valid string. Refusing it would leave no way to write that string.
+`TestLinesBeforeAClosingQuoteAreStringContent` shows it.
+
+**Tests.** `TestWholeLinesBetweenTwoCutLinesAreListed`, `TestStringThatResemblesCutLinesStaysValid`.

@@ -211,7 +211,11 @@ func sendRefusal(response http.ResponseWriter, request *http.Request, refusal *a
 
 // needsTextRefusal recognizes Telegraf's influxdb output, which discards its batch on a 4xx with a JSON body, and keeps it if the body is text.
 func needsTextRefusal(request *http.Request) bool {
-	return request.URL.Path == "/write" && strings.HasPrefix(request.UserAgent(), "Telegraf")
+	return request.URL.Path == "/write" && isTelegraf(request)
+}
+
+func isTelegraf(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "Telegraf")
 }
 
 // writeRejection sends a 503 for a request that had no effect.

@@ -5,7 +5,10 @@
 // would let a retry apply twice across an upgrade.
 package linesplit
 
-import "bytes"
+import (
+	"bytes"
+	"regexp"
+)
 
 // FindStringEnd returns the position of the quote that closes the string whose content is at start,
 // or -1 if the string is unclosed or malformed. Its line then ends at the next newline.
@@ -35,6 +38,29 @@ func IsOpeningQuote(text []byte, position int) bool {
 	lineStart := bytes.LastIndexByte(text[:next], '\n') + 1
 	isInComment := bytes.HasPrefix(bytes.TrimLeft(text[lineStart:next], " "), []byte{'#'})
 	return !isInComment
+}
+
+const (
+	sourceSyntax = ` *[^ #"\n](?:[^ "\n]|\\ )* +`
+	keySyntax    = `(?:[^ ,="\n]|\\[ ,=])+=`
+	fieldSyntax  = keySyntax + `(?:-?[0-9.][0-9.eE+-]*[iu]?|(?i:t|f|true|false))`
+)
+
+var (
+	wholeLinePattern = regexp.MustCompile(`\n` + sourceSyntax + fieldSyntax + `(?:,` + fieldSyntax + `)*(?: +-?[0-9]+)? *\r?\n`)
+	cutLinePattern   = regexp.MustCompile(`^` + sourceSyntax + `(?:` + fieldSyntax + `,)*` + keySyntax + `$`)
+)
+
+// JoinsCutLines reports whether the string text[start:quote] reads as the rest of a cut line, at least one whole line, and a line that is cut
+// after its opening quote. It is false if anything follows the quote in its line. So it concerns only a line without a timestamp,
+// which no batch with an ID can store.
+func JoinsCutLines(text []byte, start, quote int) bool {
+	if text[quote-1] != '=' {
+		return false
+	}
+	content := text[start:quote]
+	rest, _, _ := bytes.Cut(text[quote+1:], []byte{'\n'})
+	return len(bytes.Trim(rest, " \r")) == 0 && cutLinePattern.Match(content[bytes.LastIndexByte(content, '\n')+1:]) && wholeLinePattern.Match(content)
 }
 
 // mayOpenString reports whether the quote at position can open a field value, if the one at previous closes a string.

@@ -25,6 +25,7 @@ type escapes [256]byte
 var (
 	measurementEscapes = escapes{',': ',', ' ': ' '}
 	nameEscapes        = escapes{',': ',', ' ': ' ', '=': '='}
+	quotedKeyEscapes   = escapes{',': ',', ' ': ' ', '=': '=', '"': '"'}
 	stringEscapes      = escapes{'"': '"', '\\': '\\'} // A string holds control characters as they are.
 )
 
@@ -110,7 +111,11 @@ func (w *lineWriter) beginSeries(series *query.Series) error {
 	if err := checkLineName(series.Name, false); err != nil {
 		return err
 	}
-	w.ordinal, w.fieldPrefix = series.Ordinal, appendEscaped(w.fieldPrefix[:0], series.Name, &nameEscapes)
+	keyEscapes := &nameEscapes
+	if bytes.Contains(series.Name, []byte(`\"`)) { // A parser would remove that backslash.
+		keyEscapes = &quotedKeyEscapes
+	}
+	w.ordinal, w.fieldPrefix = series.Ordinal, appendEscaped(w.fieldPrefix[:0], series.Name, keyEscapes)
 	if len(w.table.Columns) > 0 && len(series.Name) > 0 {
 		w.fieldPrefix = append(w.fieldPrefix, '_')
 	}

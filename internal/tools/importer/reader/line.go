@@ -314,6 +314,9 @@ func (p *lineParser) addFields(decoder *lineprotocol.Decoder) error {
 		if err != nil || name == nil {
 			return err
 		}
+		if escapedQuote := []byte(`\"`); bytes.Contains(name, escapedQuote) { // The decoder keeps that backslash, and a write does not.
+			name = bytes.ReplaceAll(name, escapedQuote, []byte{'"'})
+		}
 		value, err := convertLineValue(kind, valueText)
 		if err == nil {
 			err = row.ValidateFieldName(name)

@@ -1,0 +1,39 @@
+# Collectors lost or held back valid lines
+
+**Found by** an independent model's tests of Telegraf 1.38.4 with the supplied files, and of the official client of InfluxDB 1, on real processes.
+
+## One line outside the scope
+
+**Symptom.** After one line without the tag `farm`, a gateway with a scoped token delivered nothing more. By reading, Prometheus discarded each such batch.
+
+**Cause.** The scope refused the whole batch with 403, which Telegraf repeats forever, and on which other collectors discard their batch.
+
+**Fix.** Such a line is an invalid line with the cause `scope`, and the others are stored. A line that claims another farm's turbine is too: after a leader's refusal, the node
+asks about each source separately, and parses the body again without the refused ones, so the directory never sees them.
+
+Three answers stay 403. With a batch ID, a retry under a wider scope would be a duplicate, and report the omitted lines as stored. `accept_partial=false` asks for a refusal.
+A request without any permitted line probably has the wrong token. Telegraf gets 400 even then: a full batch of foreign lines would block it for good, and the restart for a new token empties its buffer in memory anyway.
+
+**Cost.** A Telegraf with another farm's token now discards its lines, also with a buffer on disk. A request that claims another farm's turbine takes one more round trip and a second parse.
+
+**Tests.** `TestLinesOutsideTheScopeCostNoOtherLines`, `TestWriteOutsideTheScopeStoresNothing`, `TestCachedTurbineOfAnotherFarmCostsNoValidLine`.
+
+## A backlog of wide lines
+
+**Symptom.** After an outage, Telegraf's output `influxdb` discarded 4,000 of 4,200 lines with 500 fields.
+
+**Cause.** A full batch of 41 MB exceeded the write memory of a node of 512 MiB, and that output neither divides nor keeps a batch after 413.
+
+**Fix.** The node keeps a collector's compressed body. If the request turns out too large, it verifies the checksum and the size, and then decompresses and writes one piece at a time.
+
+| Rejected | Problem |
+|---|---|
+| A 413 in plain text | Telegraf would repeat the same batch forever |
+| A smaller `metric_batch_size` | It only moves the limit, and lowers the rate while a node is paused |
+| Pieces for every client | A program that divides its batch after 413 would lose its atomicity |
+
+**Cost.** Such a body is decompressed up to three times. A collector's body above a 64th of the request limit stays in memory in compressed form until its answer.
+
+**Limits.** A batch above 128 MB, or an uncompressed one above the memory, still gets 413. A piece can end inside an invalid string of more than 256 KiB, whose further lines are then parsed as lines.
+
+**Tests.** `TestGzipBodyBeyondTheMemoryLimitIsWrittenInPieces`, `TestRefusedGzipBodyBeyondTheMemoryLimitWritesNothing`, `TestFailedPieceOfAGzipBodyHasUnknownOutcome`.
