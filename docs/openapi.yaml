@@ -288,7 +288,8 @@ paths:
       - {name: step, in: query, schema: {type: string}, description: "List the changed buckets of this length: a duration, or day, week, month or year"}
       - {name: offset, in: query, schema: {type: string}, description: "Shift of the buckets from the Unix epoch"}
       - {name: time_zone, in: query, schema: {type: string}, description: "IANA time zone of a calendar step"}
-      - {name: max_gap, in: query, schema: {type: string}, description: "With step, also list the buckets within this duration of a change, as time-weighted aggregates need"}
+      - {name: max_gap, in: query, schema: {type: string}, description: "With step, also list the buckets in which queries with this max_gap can change"}
+      - {name: end_field, in: query, schema: {type: string}, description: "With step, also list the buckets in which states with this end_field can change: from each change until now"}
       - {name: format, in: query, schema: {type: string, enum: [json, arrow, compact], default: json}, description: "Format of the response"}
     get:
       summary: The change feed. See changes.md

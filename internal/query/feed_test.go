@@ -290,6 +290,28 @@ func TestFeedExpiresADroppedSeriesThatIsKeptLater(t *testing.T) {
 	}
 }
 
+// TestFeedSendsTheExaminationOfASelectorAsAnExpiry has a series whose strings have all expired, so that it counts as intact.
+func TestFeedSendsTheExaminationOfASelectorAsAnExpiry(t *testing.T) {
+	for _, isCompacted := range []bool{false, true} {
+		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+		cluster.Write(querytest.MakeKey("turbine", "t1"), 2*feedDay, row.NamedField{Name: "status", Value: row.StringValue([]byte("stop"))})
+		writeFeedValue(cluster, "t1", "status", 6*feedDay, 1)
+		subscriber := newFeedCopy(t, query.CursorSnapshot, "status")
+		subscriber.requireStoredState(t, cluster.Services[0])
+		cluster.ApplyEverywhere(store.EncodeRetention(5*feedDay, feedDay))
+		cluster.ApplyEverywhere(store.EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{"status"}}))
+		cluster.ExamineKeptSeries()
+		if isCompacted {
+			cluster.Compact()
+		}
+		subscriber.requireListedEvents(t, cluster.Services[0], "expiry of t1/status before day 5")
+		if slices.Contains(subscriber.log, "deletion of t1/status") {
+			t.Errorf("isCompacted %t: events = %q, expected no deletion", isCompacted, subscriber.log)
+		}
+		subscriber.requireStoredState(t, cluster.Services[0])
+	}
+}
+
 func TestFeedListsChangedBuckets(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
 	subscriber := newFeedCopy(t, query.CursorNow, "power")

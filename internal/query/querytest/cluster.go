@@ -211,6 +211,16 @@ func (c *Cluster) Delete(selector string, times row.TimeRange) {
 	}
 }
 
+// ExamineKeptSeries finishes the next examination of a selector on every shard, as its leader does.
+func (c *Cluster) ExamineKeptSeries() {
+	for index, shard := range c.stores {
+		snapshot := shard.Snapshot()
+		command := snapshot.ExamineKeptSeries(context.Background())
+		snapshot.Release()
+		c.ApplyToShard(topology.ShardID(index), command)
+	}
+}
+
 // Compact moves all readings to merged segments with rollups.
 func (c *Cluster) Compact() {
 	c.Flush()

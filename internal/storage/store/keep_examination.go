@@ -42,7 +42,11 @@ func (s *Snapshot) ExamineKeptSeries(ctx context.Context) []byte {
 	if ctx.Err() != nil {
 		return nil
 	}
-	command := binary.AppendUvarint([]byte{commandKeep, commandVersion, keepExamination}, due.Version)
+	kind := byte(keepExamination)
+	if s.store.shared.options.Format.Allows(topology.Format7) {
+		kind = keepMarkedExamination
+	}
+	command := binary.AppendUvarint([]byte{commandKeep, commandVersion, kind}, due.Version)
 	command = binary.AppendVarint(segment.AppendBytes(command, []byte(due.Selector)), due.Floor)
 	return segment.AppendBytes(command, intact.Append(nil))
 }
@@ -86,7 +90,7 @@ func (r *Reader) findIntactFields(selection catalog.Selection, floor int64) ([]r
 
 // applyKeepExamination lowers the floor of intact series. It deletes what they have below their former floor: that can only be
 // expired strings, which some replicas have removed and others have not.
-func (s *Store) applyKeepExamination(index topology.LogIndex, arguments *segment.Parser) {
+func (s *Store) applyKeepExamination(index topology.LogIndex, arguments *segment.Parser, marksExpiry bool) {
 	result := keep.Examination{Version: arguments.Uvarint(), Selector: string(arguments.Bytes()), Floor: arguments.Varint(), Series: arguments.SeriesSet()}
 	if arguments.Finish("examination of kept series") != nil {
 		return
@@ -99,7 +103,7 @@ func (s *Store) applyKeepExamination(index topology.LogIndex, arguments *segment
 		return
 	}
 	// Another selector may have made a series writable below result.Floor since the leader's read.
-	names, tombstone := s.catalog.Load(), &segment.Tombstone{HasRanges: true}
+	names, tombstone := s.catalog.Load(), &segment.Tombstone{HasRanges: true, IsExpiry: marksExpiry}
 	tombstone.Times = segment.Intersect(segment.From(floors.Rollups), segment.Before(result.Floor))
 	names.VisitSet(result.Series, func(selection catalog.Selection) bool {
 		tombstone.Series = tombstone.Series.AddFields(selection.Source, slices.DeleteFunc(slices.Clone(selection.Fields), func(field row.FieldIndex) bool {

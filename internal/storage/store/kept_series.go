@@ -21,6 +21,7 @@ import (
 const (
 	keepDeclaration = iota
 	keepExamination
+	keepMarkedExamination // Its tombstone IsExpiry. It needs topology.Format7.
 )
 
 // EncodeKeep returns the command that replaces the selectors of the kept series. It needs topology.Format6.
@@ -37,8 +38,8 @@ func EncodeKeep(declared keep.Declaration) []byte {
 func IsKeep(command []byte) bool { return len(command) > 0 && command[0] == commandKeep }
 
 func (s *Store) applyKeep(index topology.LogIndex, arguments *segment.Parser) {
-	if arguments.Uvarint() == keepExamination {
-		s.applyKeepExamination(index, arguments)
+	if kind := arguments.Uvarint(); kind == keepExamination || kind == keepMarkedExamination {
+		s.applyKeepExamination(index, arguments, kind == keepMarkedExamination)
 		return
 	}
 	declared := keep.Declaration{Version: arguments.Uvarint()}
