@@ -81,9 +81,16 @@ func (c *exportCommand) checkReadingsFloor(ctx context.Context, start time.Time,
 	var status retention.Status
 	err := c.callAdmin(ctx, http.MethodGet, "/api/v1/retention", statusTimeout, &status)
 	floor := status.Readings.Floor
-	if err == nil && len(status.Keep) > 0 && start.Before(floor) { // Only the shards know the floors of kept series.
-		checked := url.Values{"match[]": form["match[]"], "start": form["start"], "end": form["end"]}
-		floor, err = time.Time{}, c.callAdmin(ctx, http.MethodGet, "/api/v1/retention?"+checked.Encode(), statusTimeout, &status)
+	checkPath := "/api/v1/retention?" + url.Values{"match[]": form["match[]"], "start": form["start"], "end": form["end"]}.Encode()
+	switch {
+	case err != nil:
+	case start.Before(floor) && len(status.Keep) > 0: // Only the shards know the floors of kept series.
+		floor, err = time.Time{}, c.callAdmin(ctx, http.MethodGet, checkPath, statusTimeout, &status)
+	case !start.Before(floor) && c.Consistency == "leader":
+		// The node may have missed a rise of the floor, which the shards then report. An election must not fail a complete export.
+		if refusal := c.callAdmin(ctx, http.MethodGet, checkPath, statusTimeout, &status); strings.Contains(fmt.Sprint(refusal), "only rollups") {
+			err = refusal
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("checking --start against the retention: %w", err)

@@ -6,7 +6,7 @@
 |---|---|---|
 | A stop of 30 minutes lasted for ever once its end had expired. `readings` with `where` dropped rows after the floor | Each caller computed the range to check, and two left out what they really read | `Joiner.checkRetained` gets the range that is read. It refuses if a selected reading precedes the sensor's first retained one, within reach of an expired one |
 | A stop that began before the floor was not counted | The same, for the events themselves | 400, unless the log is kept or `max_gap` bounds expired events |
-| InfluxQL gave a partial count on a node that had missed a rise of the floor. `export` had the same check | Only the node's map was consulted | The read carries `NeedsAllReadings`, which the shard checks on its snapshot. `export` always asks the shards |
+| InfluxQL gave a partial count on a node that had missed a rise of the floor. `export` had the same check | Only the node's map was consulted | The read carries `NeedsAllReadings`, which the shard checks on its snapshot. `export` asks the shards too, unless it reads followers |
 | A node that had missed `--keep` refused InfluxQL and rounded PromQL | It asked the shards only if its map had a selector | It always asks before it refuses, widens or rounds |
 | An InfluxQL `SELECT` of kept readings dropped those whose `WHERE` field had expired | The field was taken for null | An error |
 | `min` and `max` took any failure for an expiry, and checked the previous groups' series | `isRetained` returned only a boolean | It returns the error |
@@ -21,6 +21,6 @@ but a turbine that has stood still since before the floor showed 100% availabili
 which existing data lacks. Leaving every existing series its floor would end the import of history into them. `TestKnownIssueLaterSelectorMissesStringsThatHaveAllExpired` shows it.
 Two checks still start from the node's map, for the seconds in which it is outdated: that of a plain InfluxQL `SELECT` with an expired `WHERE` field, and that of an export below the rollups floor.
 
-**Tests.** `TestExpiredReadingThatCouldChangeAnAnalysisIsRefused`, `TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired` and `TestLaterSelectorLeavesTheFloorOfASeriesWithAnEarlierString`.
+**Tests.** `TestExpiredReadingThatCouldChangeAnAnalysisIsRefused`, `TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired`, `TestExportAsksTheShardsOfANodeWithoutAFloor` and `TestLaterSelectorLeavesTheFloorOfASeriesWithAnEarlierString`.
 `TestEveryWayToAnAnswerAgrees` asks nine questions in 29 forms: through each API, twice, whole and split, on a held snapshot, and on three states of retention with three maps each.
 It finds each of the nine bugs in `answer_mutants_test.go`. The earlier random tests varied histories and faults, but asked each question in one way.
