@@ -37,5 +37,16 @@ so any rule that refuses the one refuses the other (`TestKnownIssueRetryOfABatch
 - An expired line of a batch with an ID takes a record of 8 bytes, and its part a second round trip. It needs its shard's leader, and its turbine an entry of the directory.
 - With `accept_partial=false`, a request with a malformed line no longer lists its expired lines too.
 
+| Bytes per batch and shard in flushed segments (32,000 batches, 100 a second) | 0.6.0, by its format | Now, measured |
+|---|---|---|
+| With an ID | 16 | 16.1 |
+| With a [scoped token](retry-identity.md) | 16 | 26.2 |
+| With one expired line | 16 | 34.9 |
+
+A merge after 10 minutes removes 8 bytes of each. Readings per server CPU second, in three alternating runs of 15 s on three cores of a busy machine (`fleet`, 400,000 readings/s, 12 shards, 50 dashboards):
+0.6.0 had 2.15, 2.10 and 2.01 M, and a build with this and other fixes 2.01, 2.06 and 2.02 M. That is 3% less on average, and within the spread of the runs. `BenchmarkWriteLines` shows no difference beyond its noise of 20%.
+
+Three random runs through a rolling upgrade from 0.6.0, with changes of floors and selectors and with deletions, found no false confirmation and no revived reading. Of the retried lines that were stored before the upgrade, 243 of 536 got the conservative answer `retention`.
+
 **Tests.** `TestRetriesGetTheirFirstAnswerAcrossRetentionScopesAndARestore` (a model that tolerates no differing answer), `TestRetryClaimsOnlyWhatTheRecordsOfItsBatchShow`, `TestBatchIDLastsUntilTheRollupsFloor`,
 `TestOnlyTheFloorOfAShardRefusesRows`, `TestRowIsNotRefusedForAnUncommittedFloor`. The churn workload again retries every batch, at any age, and requires 204.
