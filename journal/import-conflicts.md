@@ -58,5 +58,5 @@ So a resumed import finishes under the old IDs, then compares everything and wri
 
 ## What remains
 
-- A write by another client between the comparison and the upload can be overwritten. The two are concurrent, so either order is legal.
+- A write by another client between the comparison and the upload can [in some cases](bugs/import-overwrites-concurrent-write.md) be overwritten. The two are concurrent, so either order is legal.
 - If the cluster refuses the later of two duplicate rows for its series limit, neither value is stored. The refused row is reported.

@@ -6,7 +6,7 @@
 
 **Cause.** The import exited with requests in flight. The resumed run omits the stored readings, so its batches have other IDs, and nothing ended the old ones. `--restart` and the rewriting of absent readings had the same gap.
 
-**Fix.** After a signal the import waits up to 30 s for its pending batches. That cannot cover SIGKILL or an outage, so the checkpoint also records each block before it is sent: its ID and the mask of its omitted readings.
+**Fix.** After a signal, or a failure other than a timeout, the import waits up to 30 s for its pending batches. That cannot cover SIGKILL or an outage, so the checkpoint also records each block before it is sent: its ID and the mask of its omitted readings.
 The next run rebuilds those batches and cancels them (`Client.Cancel`) before it compares. The shards already had cancellation, so no format changes.
 
 **Rejected.** Sending the old batches again unchanged settles them too, but overwrites a correction that was written before the resumed run.

@@ -69,9 +69,13 @@ type comparison struct {
 	equalCounts []int64
 }
 
+func (j *job) newComparison() *comparison {
+	return &comparison{job: j, lastStored: map[uint32]int64{}, equalCounts: make([]int64, len(j.files))}
+}
+
 // compareFiles compares the blocks that state does not count. The caller closes output, which is nil if the cluster has none of the readings.
 func (j *job) compareFiles(ctx context.Context, state *checkpoint) (*comparison, error) {
-	c := &comparison{job: j, lastStored: map[uint32]int64{}, equalCounts: make([]int64, len(j.files))}
+	c := j.newComparison()
 	if err := c.findLastStored(ctx); err != nil || len(c.lastStored) == 0 {
 		return c, err
 	}
@@ -140,6 +144,12 @@ func (c *comparison) addBlock(fileIndex int, b *reader.Block) error {
 	}
 	omitted := &omissions{omissionHeader{RowsHash: xxh3.Hash(b.Rows)}, newReadingMask(b)}
 	c.blocks = append(c.blocks, omitted)
+	c.addReadings(fileIndex, b, omitted, overwritten)
+	return nil
+}
+
+// addReadings adds the readings of b that the cluster may have. Those in unsent are not final.
+func (c *comparison) addReadings(fileIndex int, b *reader.Block, omitted *omissions, unsent readingMask) {
 	var readingIndex int32
 	for line, current := range b.AllRows() {
 		indexes := c.index.resolveRow(current)
@@ -150,11 +160,10 @@ func (c *comparison) addBlock(fileIndex int, b *reader.Block) error {
 			}
 			c.readings = append(c.readings, comparedReading{
 				timestamp: current.Timestamp(), valueHash: hashValue(cursor.Value), position: newPosition(fileIndex, line),
-				block: omitted, index: readingIndex, series: series, isFinal: !overwritten.contains(int(readingIndex)),
+				block: omitted, index: readingIndex, series: series, isFinal: !unsent.contains(int(readingIndex)),
 			})
 		}
 	}
-	return nil
 }
 
 func (c *comparison) flushWindow(ctx context.Context) error {
@@ -265,9 +274,9 @@ func (c *comparison) recordStored(reading *comparedReading, stored client.Readin
 	}
 }
 
-func (c *comparison) newConflictError() error {
+func (c *comparison) newConflictError(detail string) error {
 	var message strings.Builder
-	fmt.Fprintf(&message, "the cluster has other values for %s readings, so this run wrote nothing:\n", humanize.Comma(c.conflicts.Count))
+	fmt.Fprintf(&message, "the cluster has other values for %s readings, %s:\n", humanize.Comma(c.conflicts.Count), detail)
 	for _, example := range c.conflicts.Examples {
 		fmt.Fprintln(&message, " ", example)
 	}

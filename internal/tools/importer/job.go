@@ -121,7 +121,7 @@ func (j *job) loadFiles(ctx context.Context) error {
 	if err := j.surveyFiles(ctx, state.StoredFiles); err != nil {
 		return err
 	}
-	var stored *omissionFile
+	var stored *comparison
 	if j.OnConflict != OverwriteStored || len(j.mergeErrors) > 0 {
 		compared, err := j.compareFiles(ctx, state)
 		if compared.output != nil {
@@ -131,7 +131,7 @@ func (j *job) loadFiles(ctx context.Context) error {
 			return err
 		}
 		if j.OnConflict != OverwriteStored {
-			stored = compared.output
+			stored = compared
 		}
 	}
 	if err := state.create(); err != nil {
@@ -184,7 +184,7 @@ func (j *job) rewriteAbsentReadings(ctx context.Context, state *checkpoint) erro
 		return fmt.Errorf("comparing with the stored values: %w", err)
 	}
 	acceptedCount := j.summary.ReadingCount
-	sentCount, err := j.uploadFiles(ctx, state, progress, compared.output, &SkippedCounts{})
+	sentCount, err := j.uploadFiles(ctx, state, progress, compared, &SkippedCounts{})
 	j.summary.RewrittenCount = sentCount - (acceptedCount - j.summary.ReadingCount) // recordRefusal lowers ReadingCount.
 	return err
 }
@@ -203,28 +203,37 @@ func (j *job) checkComparison(compared *comparison, err error) error {
 		}
 	}
 	if compared.conflicts.Count > 0 && j.OnConflict != KeepStored && j.OnConflict != OverwriteStored {
-		return compared.newConflictError()
+		return compared.newConflictError("so this run wrote nothing")
 	}
 	return nil
 }
 
-// uploadFiles writes the blocks that progress does not count, without the refused rows and the readings in stored, which may be nil.
+// uploadFiles writes the blocks that progress does not count, without the refused rows and the readings found by stored, which may be nil.
 // It adds the latter to skipped, and returns the number of readings that it sent.
-func (j *job) uploadFiles(ctx context.Context, state, progress *checkpoint, stored *omissionFile, skipped *SkippedCounts) (sentCount int64, err error) {
+func (j *job) uploadFiles(ctx context.Context, state, progress *checkpoint, stored *comparison, skipped *SkippedCounts) (sentCount int64, err error) {
 	sender := &uploader{config: j.Config, checkpoint: state, progress: progress, reportRefusal: j.recordRefusal}
+	var otherWrites *recheck
+	if stored != nil && progress == state { // The last pass of a resumed import reports no conflicts.
+		otherWrites = newRecheck(stored)
+	}
 	blockIndex := -1
 	err = j.visitAllBlocks(ctx, func(fileIndex int, b *reader.Block) (err error) {
 		if blockIndex++; progress.isAcknowledged(blockIndex) {
 			return nil
 		}
 		omitted := &omissions{mask: newReadingMask(b)}
-		if stored != nil {
-			if omitted, err = stored.readBlock(b); err != nil {
+		if stored != nil && stored.output != nil {
+			if omitted, err = stored.output.readBlock(b); err != nil {
 				return err
 			}
 		}
 		if err := j.duplicates.markOverwritten(fileIndex, b, omitted.mask); err != nil {
 			return err
+		}
+		if otherWrites != nil {
+			if err := otherWrites.omitNewlyStored(ctx, fileIndex, b, omitted); err != nil {
+				return err
+			}
 		}
 		omitted.OverwrittenCount = omitted.mask.countReadings() - omitted.EqualCount - omitted.KeptCount
 		skipped.add(omitted.SkippedCounts)
@@ -243,7 +252,7 @@ func (j *job) uploadFiles(ctx context.Context, state, progress *checkpoint, stor
 		err = sender.awaitAll(ctx)
 	}
 	if err != nil {
-		sender.recordFinishedBlocks(ctx)
+		sender.recordFinishedBlocks(ctx, err)
 	}
 	return sentCount, err
 }

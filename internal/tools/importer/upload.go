@@ -16,9 +16,9 @@ import (
 
 const (
 	maxPendingBlocks = 8
-	// interruptionTimeout is how long an interrupted import waits for all pending blocks. It outlasts a failover.
+	// interruptionTimeout is how long an interrupted or failed import waits for all pending blocks. It outlasts a failover.
 	interruptionTimeout = 30 * time.Second
-	// finalWaitTimeout is how long a failed import waits for each further pending block.
+	// finalWaitTimeout is how long it waits for each of them at least.
 	finalWaitTimeout = 100 * time.Millisecond
 	// definitionTimeout is how long the other rows of a block wait for those that define its series.
 	definitionTimeout = time.Second
@@ -192,11 +192,13 @@ func (u *uploader) awaitAll(ctx context.Context) (err error) {
 }
 
 // recordFinishedBlocks ends a failed pass, and adds the blocks that still get an answer to the checkpoint.
-// After an interruption it waits for them, because an abandoned request could take effect at any later time.
-func (u *uploader) recordFinishedBlocks(ctx context.Context) {
-	deadline := time.Now()
+// Unless failure is a timeout it waits for them, because an abandoned request could take effect at any later time.
+func (u *uploader) recordFinishedBlocks(ctx context.Context, failure error) {
 	if ctx.Err() != nil && len(u.pending) > 0 {
 		fmt.Fprintln(u.config.Log, "Waiting for the batches that have been sent; interrupt again to stop at once.")
+	}
+	deadline := time.Now()
+	if !errors.Is(failure, context.DeadlineExceeded) {
 		deadline = deadline.Add(min(interruptionTimeout, u.config.Timeout))
 	}
 	for _, b := range u.pending {
