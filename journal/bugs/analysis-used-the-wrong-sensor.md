@@ -16,6 +16,7 @@ Guessing the ends' zone from the events' durations: a shift to the west looks li
 
 **Cost.** The recipe of 0.6.0 needs `--end-time-zone` outside UTC. A source's own field hides another source's sensor also before its first reading and after its last.
 A query with `end_field`, or with an empty answer, takes one more round through the catalogs. A source's own sensor no longer takes a search of the index.
+On 100 turbines with 20 days, in three alternating runs against 0.6.0, `where` and a power curve took the same time, and bins of a direction 22 to 25 ms for 18 to 23.
 
 **Tests.** `TestOtherSensorIsResolvedByFarmAndTurbine`, `TestEventsAreUnitedByFarmAndTurbine`, `TestStepsOfADirectionHaveACircularMean`, `TestTimeZoneIsAppliedOrRefused` and `TestEveryWayToAnAnswerAgrees`.
 The recipe on the Kelmarsh log equaled a separate calculation in Python for 12 months, 3 zones and 3 queries, before expiry and kept after it.
