@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
+)
+
+// filteringEnvironment fails each call for whose reply checkReply returns an error.
+type filteringEnvironment struct {
+	Environment
+	checkReply func(ctx context.Context, reply []byte) error
+}
+
+func (env filteringEnvironment) Call(ctx context.Context, node topology.NodeID, request []byte) ([]byte, error) {
+	reply, err := env.Environment.Call(ctx, node, request)
+	if err = errors.Join(err, env.checkReply(ctx, reply)); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// disconnectNode holds all frames from and to node. Clearing heldFrames drops them, and reconnects it.
+func (m *hostMesh) disconnectNode(node topology.NodeID) {
+	for peer := range topology.NodeID(meshNodeCount + 1) {
+		m.heldFrames[meshLink{node, peer}], m.heldFrames[meshLink{peer, node}] = nil, nil
+	}
+}
+
+// writeSegment commits about sizeBytes to remoteShard, and waits for their flush.
+func (m *hostMesh) writeSegment(sizeBytes int) {
+	m.writeNoise(remoteShard, sizeBytes)
+	m.runTicks(int(idleSealTicks + ticksPerSecond))
+}
+
+func checkCatchUpOverLink(t *testing.T, bitsPerSecond int) error {
+	m := newHostMesh(t, func(options *HostOptions) { options.MemoryBytes = 64 << 20 })
+	m.servesCalls = true
+	m.disconnectNode(followerNode)
+	m.writeSegment(transferChunkBytes)
+	follower, sentBytes := m.nodes[followerNode], 0
+	follower.env = filteringEnvironment{follower.env, func(ctx context.Context, reply []byte) error {
+		sentBytes += len(reply)
+		duration := time.Duration(8*len(reply)) * time.Second / time.Duration(bitsPerSecond)
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < duration {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}}
+	clear(m.heldFrames)
+	m.runTicks(int(10 * ticksPerSecond))
+	if follower.counters.Installs == 0 {
+		return fmt.Errorf("at %d bit/s the follower has requested %d bytes, and installed no segment", bitsPerSecond, sentBytes)
+	}
+	return nil
+}
+
+// Each chunk has the fixed transferTimeout. 256 kbit/s is the share of one of maxUrgentDownloads in a link of 6 Mbit/s.
+func TestKnownIssueCatchUpNeverFinishesOnASlowLink(t *testing.T) {
+	if err := checkCatchUpOverLink(t, 100_000_000); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, checkCatchUpOverLink(t, 256_000))
+}
+
+func checkReadDuringCatchUp(t *testing.T, hasDeletion bool) error {
+	m := newHostMesh(t, func(options *HostOptions) { options.MemoryBytes = 8 << 20 })
+	m.servesCalls = true
+	m.disconnectNode(followerNode)
+	m.requireCommandOutcome(encodeSecondDayBatch("power"), Committed)
+	m.writeSegment(128 << 10)
+	m.writeSegment(128 << 10)
+	if hasDeletion {
+		m.requireCommandOutcome(encodeTestDeletion(t, row.AllTime), Committed)
+		m.runTicks(int(idleSealTicks))
+	}
+	follower := m.nodes[followerNode]
+	follower.env = filteringEnvironment{follower.env, func(context.Context, []byte) error {
+		if follower.counters.Installs > 0 {
+			m.disconnectNode(followerNode)
+			return errors.New("the peers have failed")
+		}
+		return nil
+	}}
+	clear(m.heldFrames)
+	m.runTicks(int(5 * ticksPerSecond))
+	if actual := follower.counters.Installs; actual != 1 {
+		t.Fatalf("the follower has installed %d segments, expected 1", actual)
+	}
+	err := errors.New("no result")
+	follower.StartRead(&Read{Shards: []topology.ShardID{remoteShard}, Done: func(results []ReadResult) {
+		if err = results[0].Err; err == nil {
+			results[0].Snapshot.Release()
+		}
+	}})
+	m.runTicks(ElectionTicks)
+	if err != nil {
+		return fmt.Errorf("a follower read after the first segment: %w", err)
+	}
+	return nil
+}
+
+// The installed segment was rewritten for a deletion that the follower's log lacks, so takeSnapshot refuses the whole shard.
+func TestKnownIssueFollowerRefusesReadsDuringACatchUpPastADeletion(t *testing.T) {
+	if err := checkReadDuringCatchUp(t, false); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, checkReadDuringCatchUp(t, true))
+}
+
+// compactLog keeps EntryRetentionBytes, whatever MemoryBytes is.
+func TestKnownIssueRetainedEntriesExceedTheMemoryLimit(t *testing.T) {
+	const memoryBytes = 1 << 20
+	m := newHostMesh(t, func(options *HostOptions) {
+		options.CatchUp, options.EntryRetentionBytes, options.MemoryBytes = CatchUpEntries, 1<<30, memoryBytes
+	})
+	m.disconnectNode(followerNode)
+	m.writeSegment(memoryBytes)
+	core := m.nodes[leaderNode].groups.find(remoteShard).core
+	var result error
+	if actual := core.BytesAfter(core.Base().Index); actual > memoryBytes {
+		result = fmt.Errorf("the leader retains %d bytes of entries, expected at most MemoryBytes = %d", actual, memoryBytes)
+	}
+	knownissue.ExpectFailure(t, result)
+}

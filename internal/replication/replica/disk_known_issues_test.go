@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
+	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
+)
+
+// checkCommandCommits returns nil if remoteShard commits command within 5 election timeouts.
+func (m *hostMesh) checkCommandCommits(command []byte) error {
+	part := m.startCommand(originNode, command)
+	m.runTicks(5 * ElectionTicks)
+	if part.Outcome != Committed {
+		return fmt.Errorf("the command has outcome %d with reason %q, expected %d", part.Outcome, part.Reason, Committed)
+	}
+	return nil
+}
+
+// leaderHealth starts a handover only after a flush has failed.
+func TestKnownIssueLeaderWithStalledFlushesKeepsItsShard(t *testing.T) {
+	m := newHostMesh(t)
+	leader := m.nodes[leaderNode]
+	leader.maintenance.flushCount = leader.options.WorkerCount // Each worker is in a flush that does not return.
+	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
+	field := row.NamedField{Name: "spectrum", Value: row.StringValue(make([]byte, 16<<10))}
+	for timestamp := range 2 * leader.options.MemoryBytes / (16 << 10) {
+		m.startCommand(originNode, row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), key, timestamp, field))
+		m.runTicks(1)
+	}
+	if !leader.maintenance.isMemoryFull {
+		t.Fatalf("the leader's memtables have %d bytes, expected over %d", leader.maintenance.usedBytes, leader.options.MemoryBytes)
+	}
+	m.runTicks(int(60 * ticksPerSecond))
+	knownissue.ExpectFailure(t, m.checkCommandCommits(encodeNamedBatch("power")))
+}
+
+// The leader's disk is full, and a follower's disk takes writeCount more writes. The successor deposes the leader, and gets no vote.
+func TestKnownIssueSecondDiskFillsDuringAHandover(t *testing.T) {
+	var result error
+	for writeCount := range 4 {
+		m := newHostMesh(t)
+		m.setDisksFull(true, leaderNode)
+		remainingCount := writeCount
+		m.nodes[followerNode].options.FS.(*memfs.FS).SetHook(func(operation memfs.Operation, _ string) error {
+			if operation != memfs.OperationWrite {
+				return nil
+			}
+			if remainingCount--; remainingCount < 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		m.startWrite(remoteShard)
+		m.runTicks(int(10 * ticksPerSecond))
+		hasLeader := false
+		for node := topology.NodeID(followerNode); node <= thirdNode; node++ {
+			hasLeader = hasLeader || m.nodes[node].groups.find(remoteShard).isLeader()
+		}
+		if !hasLeader {
+			result = errors.Join(result, fmt.Errorf("with writeCount = %d, the shard has no leader to serve reads", writeCount))
+		}
+	}
+	knownissue.ExpectFailure(t, result)
+}
+
+// BeginUrgentDownload refuses a backlog of over half of the free space, although the deletion would free it.
+func TestKnownIssueLaggingFullFollowerBlocksADeletion(t *testing.T) {
+	const freeBytes = 4 << 20
+	disk := memfs.New()
+	allocator := diskspace.NewAllocator(disk, "/")
+	m := newHostMesh(t, func(options *HostOptions) {
+		if options.Node == thirdNode {
+			options.FS, options.Shared = disk, store.NewShared(store.SharedOptions{Disk: allocator})
+		}
+	})
+	m.servesCalls = true
+	allocator.SetDemand(diskspace.Demand{RewriteBytes: 2 * freeBytes})
+	disk.SetCapacity(disk.UsedBytes() + freeBytes)
+	m.recordSpareBytes(exhaustedDisk, thirdNode)
+	for range 5 {
+		m.writeSegment(freeBytes / 4)
+	}
+	m.disconnectNode(followerNode)
+	m.runTicks(2 * ElectionTicks)
+	knownissue.ExpectFailure(t, m.checkCommandCommits(encodeTestDeletion(t, row.AllTime)))
+}
+
+// burstMesh is a cluster in which a burst has left less free space on each replica of remoteShard than the shard's flush needs.
+type burstMesh struct {
+	*hostMesh
+	allocators map[topology.NodeID]*diskspace.Allocator
+}
+
+func newBurstMesh(t *testing.T) *burstMesh {
+	const freeBytes = 1 << 20
+	m := &burstMesh{allocators: map[topology.NodeID]*diskspace.Allocator{}}
+	m.hostMesh = newHostMesh(t, func(options *HostOptions) {
+		m.allocators[options.Node] = diskspace.NewAllocator(options.FS, "/")
+		options.MemoryBytes, options.SealBytes = 64<<20, 16<<20
+		options.Shared = store.NewShared(store.SharedOptions{Disk: m.allocators[options.Node]})
+	})
+	m.writeSegment(2 * freeBytes)
+	m.writeNoise(remoteShard, freeBytes*3/2)
+	for _, h := range m.nodes[followerNode:] {
+		disk := h.options.FS.(*memfs.FS)
+		disk.SetCapacity(disk.UsedBytes() + freeBytes)
+	}
+	m.nodes[leaderNode].groups.find(remoteShard).core.ProposeSeal()
+	m.runSeconds(int(2 * diskProblemTicks / ticksPerSecond))
+	if m.nodes[leaderNode].DiskStatus().WriteFailure == nil {
+		t.Fatal("the disk has no write failure, expected one of the flush")
+	}
+	return m
+}
+
+func (m *burstMesh) runSeconds(count int) {
+	for range count {
+		for _, h := range m.nodes[1:] {
+			m.allocators[h.options.Node].SetDemand(h.ComputeDiskDemand())
+		}
+		m.runTicks(int(ticksPerSecond))
+	}
+}
+
+// The tombstone becomes durable only after the flush that does not fit, so no segment is rewritten.
+func TestKnownIssueDeletionDoesNotFreeADiskThatABurstHasFilled(t *testing.T) {
+	m := newBurstMesh(t)
+	m.requireCommandOutcome(encodeTestDeletion(t, row.AllTime), Committed)
+	m.runSeconds(30)
+	knownissue.ExpectFailure(t, m.nodes[leaderNode].DiskStatus().WriteFailure)
+}
+
+// A backup waits for FlushOrResign on the leader, which needs space.
+func TestKnownIssueBackupWaitsForAFlushOnFullDisks(t *testing.T) {
+	m := newBurstMesh(t)
+	result := errors.New("no replica has finished the flush for a backup within 10 s")
+	for _, h := range m.nodes[followerNode:] {
+		isFlushed, err := h.FlushOrResign(remoteShard)
+		for second := 0; second < 10 && err == nil; second++ {
+			var isDone bool
+			if isDone, err = isFlushed(); isDone {
+				result = nil
+			}
+			m.runSeconds(1)
+		}
+	}
+	knownissue.ExpectFailure(t, result)
+}
