@@ -54,7 +54,7 @@ func (r *requestState) writeLinesInPieces(request *Request) error {
 		return err
 	}
 	var permanentErr error // A temporary failure outranks it, so the other pieces must still be tried.
-	now, isFirst := time.Now(), true
+	now, isFirst := r.writer.config.Now(), true
 	pieces := bufio.NewScanner(plain)
 	pieces.Split(r.newPieceSplitter())
 	pieces.Buffer(nil, math.MaxInt)

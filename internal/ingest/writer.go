@@ -85,6 +85,8 @@ type Config struct {
 	// RetentionFloor, unless nil, estimates the oldest timestamp that may be written. Only a shard refuses an older line;
 	// the Writer just saves its text for the answer.
 	RetentionFloor func() int64
+	// Now returns the time of the lines without a timestamp. Default: time.Now.
+	Now func() time.Time
 	// Format is the cluster's. Nil means the newest.
 	Format     *topology.ClusterFormat
 	Registerer prometheus.Registerer // Optional.
@@ -107,6 +109,9 @@ type Writer struct {
 
 // NewWriter returns a Writer. It starts no goroutines.
 func NewWriter(config Config) *Writer {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	if config.Queue == nil {
 		config.Queue = admission.NewQueue(admission.CountCores())
 	}
@@ -171,7 +176,7 @@ type Request struct {
 // WriteLines writes line protocol. It returns nil once every line is persisted on a majority.
 func (w *Writer) WriteLines(request *Request) error {
 	return w.handleRequest(LineProtocol, request, func(r *requestState, body []byte) error {
-		return r.writeLines(request, body, time.Now())
+		return r.writeLines(request, body, w.config.Now())
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/backup"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clock"
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/cluster/membership"
@@ -94,6 +95,8 @@ type Node struct {
 	forecast  diskspace.Forecast
 	objects   *objectstore.Client
 	transport *transport.Transport
+	readClock clock.Reader
+	clock     *clock.Clock
 	witness   *wal.FileWitness
 	closers   []io.Closer
 	isStarted atomic.Bool
@@ -149,11 +152,22 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.readClock = clock.Serve(n.transport)
+	n.clock = clock.New(clock.Config{Read: n.readClock, ListNodes: n.listMetadataNodes, GetNodeID: n.Agent.NodeID})
+	n.Agent.AttachClock(n.clock.GetSkew)
 	n.Tokens = security.NewTokenStore(n.Agent.Records(), config.PeerTLS != nil)
+	n.Tokens.AttachClock(n.clock)
 	n.Tokens.AttachScopedTokens(n.Agent.Local, n.Agent.Map)
 	n.registerCertificateMetrics()
 	n.Registry.MustRegister(config.Memory, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return n, nil
+}
+
+func (n *Node) listMetadataNodes() []topology.NodeID {
+	if clusterMap := n.Agent.Map(); clusterMap != nil {
+		return clusterMap.ShardNodes(topology.MetadataShard)
+	}
+	return nil
 }
 
 // locateMemberRecord returns a path beside the witness that the node finds again without its data directory.
@@ -202,7 +216,7 @@ func (n *Node) Start(ctx context.Context) error {
 		restoredClusterID = clusterMap.ClusterID
 	}
 	n.Engine, err = engine.Start(engine.Config{
-		ClusterID: clusterMap.ClusterID, Objects: n.objects,
+		ClusterID: clusterMap.ClusterID, Objects: n.objects, Now: n.clock.Now, GetTimeBounds: n.clock.GetBounds,
 		ReadPlacement: n.Agent.Syncer.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
 		Node: id, Disk: n.disk, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.Member.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm, PendingShards: clusterMap.ListPendingShards(),
@@ -235,12 +249,12 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.Layout().ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[clustermap.RestoredFromRecordKey],
-		BatchDelay:     config.MaxBatchDelay,
+		BatchDelay: config.MaxBatchDelay, Now: n.clock.Now,
 		RetentionFloor: func() int64 { return n.Retention.WriteFloor() },
 	})
 	n.Queries = query.NewService(query.Config{
 		Router: n.Router, Node: id, Engine: n.Engine, Transport: n.transport,
-		Placement: findShardNodes,
+		Placement: findShardNodes, Now: n.clock.Now,
 		IsMoveTarget: func(shard topology.ShardID) bool {
 			group := n.Agent.Map().Group(shard)
 			return group != nil && group.Move.Add.Node() == id
@@ -248,7 +262,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(),
 	})
 	n.Retention = retention.NewService(retention.Config{
-		Cluster: n.Agent.Records(), Engine: n.Engine, Queries: n.Queries, Shards: n.Router, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
+		Cluster: n.Agent.Records(), Engine: n.Engine, Queries: n.Queries, Shards: n.Router, ReadClock: n.readClock, Logger: config.Logger,
 		Format: n.Agent.Format(), ReadUptime: wal.ReadUptime, FS: n.disk.FS(), ClockPath: filepath.Join(config.DataDirectory, "retention-clock"),
 	})
 	n.Agent.AttachRetention(n.Retention.GetProblem)
@@ -266,6 +280,7 @@ func (n *Node) Start(ctx context.Context) error {
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go n.clock.Run(ctx, n.Agent.Map().ScaleInterval(time.Second, 10*time.Millisecond))
 	go n.Retention.Run(ctx)
 	go n.Tiering.Run(ctx)
 	go n.forecast.Run(ctx, n.disk)

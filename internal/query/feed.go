@@ -106,7 +106,7 @@ func (s *Service) Changes(ctx context.Context, subscription Subscription, sink F
 			ErrInvalid, topology.Format6, format.Version())
 	}
 	f := &feed{service: s, Subscription: subscription, sink: sink, ends: map[topology.ShardID]topology.LogIndex{}, sentFloors: segment.NoFloors}
-	if f.buckets, err = newBucketReporter(&subscription, f.sendBuckets); err != nil {
+	if f.buckets, err = newBucketReporter(&subscription, s.Now, f.sendBuckets); err != nil {
 		return err
 	}
 	if f.EndField != "" {

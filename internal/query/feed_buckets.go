@@ -25,6 +25,7 @@ const (
 
 // bucketReporter replaces the readings and deletions of pages with the buckets that they change.
 type bucketReporter struct {
+	getNow       func() time.Time
 	locateBucket func(timestamp int64) row.TimeRange
 	reach        aggregate.Reach
 	// isEventLog means that the queries have an end_field, so any reading may belong to an event.
@@ -42,7 +43,7 @@ type bucketReporter struct {
 }
 
 // newBucketReporter returns nil for a subscription without a Bucketing.
-func newBucketReporter(subscription *Subscription, sendPage func(page []byte) error) (r *bucketReporter, err error) {
+func newBucketReporter(subscription *Subscription, getNow func() time.Time, sendPage func(page []byte) error) (r *bucketReporter, err error) {
 	if subscription.Bucketing == (aggregate.Bucketing{}) {
 		if subscription.MaxGap != 0 || subscription.EndField != "" {
 			err = fmt.Errorf("%w: max_gap and end_field apply to the change feed only together with step", ErrInvalid)
@@ -50,7 +51,7 @@ func newBucketReporter(subscription *Subscription, sendPage func(page []byte) er
 		return nil, err
 	}
 	maxGap := subscription.MaxGap
-	r = &bucketReporter{reach: aggregate.NewReach(time.Duration(maxGap)), isEventLog: subscription.EndField != "", sendPage: sendPage, listedTimes: map[string]row.TimeRange{}}
+	r = &bucketReporter{reach: aggregate.NewReach(time.Duration(maxGap)), isEventLog: subscription.EndField != "", getNow: getNow, sendPage: sendPage, listedTimes: map[string]row.TimeRange{}}
 	if r.locateBucket, err = subscription.Bucketing.NewLocator(); err != nil {
 		return nil, err
 	}
@@ -72,7 +73,7 @@ func addEndSelectors(selectors [][]*labels.Matcher, endField string) [][]*labels
 
 func (r *bucketReporter) convertPage(page []byte) error {
 	clear(r.listedTimes)
-	r.now = time.Now().UnixNano()
+	r.now = r.getNow().UnixNano()
 	if err := r.decoder.VisitEvents(page, r.convertEvent); err != nil {
 		return err
 	}

@@ -59,6 +59,9 @@ type Service struct {
 
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	budget := resources.NewBudget(config.Queue, config.Memory)
 	s := &Service{config: config, budget: budget, dispatcher: fanout.NewDispatcher(config, budget)}
 	factory := promauto.With(config.Registerer)
@@ -83,6 +86,9 @@ func NewService(config Config) *Service {
 	config.Transport.HandleExchange(fanout.SessionPath, s.dispatcher.ServeSessionLease)
 	return s
 }
+
+// Now returns the cluster's time, from which relative times and default ends count.
+func (s *Service) Now() time.Time { return s.config.Now() }
 
 // OpenSession returns a context whose reads see one snapshot of each shard. They must not overlap in time. The caller must close the session.
 func (s *Service) OpenSession(ctx context.Context) (context.Context, *Session) {
@@ -191,6 +197,7 @@ func (s *Service) run(ctx context.Context, p *plan.Plan, decoder *pages.Decoder,
 		err = restrictPlan(ctx, p)
 	}
 	if err == nil {
+		p.SetDefaultNow(s.config.Now)
 		err = p.Prepare()
 	}
 	if err == nil {

@@ -64,7 +64,7 @@ func registerPrometheusRoutes(routes *routeTable, service *query.Service, retent
 				return
 			}
 			serveAnswer(response, request, service, "application/json", func(sink format.Sink, compressor *gzipstream.Encoder) error {
-				parameters := &prometheusParameters{newReadParameters(request)}
+				parameters := &prometheusParameters{newQueryParameters(request, service)}
 				if err := parameters.preparePatterns(ticket); err != nil {
 					return err
 				}

@@ -54,7 +54,7 @@ func registerReadRoutes(routes *routeTable, service *query.Service, textCache *f
 				return
 			}
 			serveAnswer(response, request, service, outputFormat.ContentType, func(sink format.Sink, compressor *gzipstream.Encoder) error {
-				parameters := newReadParameters(request)
+				parameters := newQueryParameters(request, service)
 				parameters.readingsFloor = getReadingsFloor()
 				if err := parameters.preparePatterns(ticket); err != nil {
 					return err

@@ -36,6 +36,13 @@ func newReadParameters(request *http.Request) *readParameters {
 	return parameters
 }
 
+// newQueryParameters is newReadParameters with the cluster's time in place of the node's clock.
+func newQueryParameters(request *http.Request, service *query.Service) *readParameters {
+	parameters := newReadParameters(request)
+	parameters.now = service.Now()
+	return parameters
+}
+
 func (p *readParameters) fail(message string, arguments ...any) {
 	if p.err == nil {
 		p.err = fmt.Errorf("%w: %s", query.ErrInvalid, fmt.Sprintf(message, arguments...))

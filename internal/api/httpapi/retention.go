@@ -74,7 +74,7 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service, que
 
 // checkReadingsRetained fails if the request has selectors, and retention has removed readings of their series within its range.
 func checkReadingsRetained(request *http.Request, service *retention.Service, queries *query.Service) error {
-	parameters := newReadParameters(request)
+	parameters := newQueryParameters(request, queries)
 	if !parameters.form.Has("match[]") && !parameters.form.Has("start") && !parameters.form.Has("end") {
 		return parameters.err
 	}

@@ -98,7 +98,7 @@ func (e *Engine) Execute(ctx context.Context, ticket *query.Ticket, request Requ
 	request.Timeout = cmp.Or(request.Timeout, query.DefaultTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout, query.ErrTimeout)
 	defer cancel()
-	x := &execution{Engine: e, requestContext: ctx, request: request, ticket: ticket, now: time.Now(), pacer: e.service.NewOutputPacer(), memory: e.service.NewReservation()}
+	x := &execution{Engine: e, requestContext: ctx, request: request, ticket: ticket, now: e.service.Now(), pacer: e.service.NewOutputPacer(), memory: e.service.NewReservation()}
 	defer x.memory.Release()
 	defer x.pacer.Pause()
 	writer.beforeSend = x.pacer.Pause

@@ -94,6 +94,7 @@ func Build(observed *observation.Snapshot) Status {
 			nodeStatus.DiskFailure = report.DiskFailure
 			nodeStatus.MergeFailure = report.MergeFailure
 			nodeStatus.StorageReport = report.StorageReport
+			nodeStatus.ClockSkewSeconds = report.ClockSkewSeconds
 			nodeStatus.SupportedFormat = report.SupportedFormat
 			for _, replica := range report.Replicas {
 				nodeStatus.DiskBytes += replica.DiskBytes

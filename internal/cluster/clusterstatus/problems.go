@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
@@ -89,13 +90,14 @@ const (
 	seriesLimitCondition   = "Shards that refuse new series, or soon will"
 	fullDirectoryCondition = "Nodes whose directory is full, so that new turbines are refused"
 	retentionCondition     = "Nodes that cannot expire the cluster's data on time"
+	clockCondition         = "Nodes whose clock disagrees with the cluster's time"
 )
 
-// IsOnlyAtLimits reports whether the cluster is degraded by nothing but the series limit, a full directory or retention.
+// IsOnlyAtLimits reports whether the cluster is degraded by nothing but the series limit, a full directory, retention or a clock.
 func (s Status) IsOnlyAtLimits() bool {
 	return s.Health == Degraded && len(s.Problems) > 0 && !slices.ContainsFunc(s.Problems, func(problem Problem) bool {
 		return problem.Severity != observation.SeverityNotice &&
-			!slices.Contains([]string{seriesLimitCondition, fullDirectoryCondition, retentionCondition}, problem.Condition)
+			!slices.Contains([]string{seriesLimitCondition, fullDirectoryCondition, retentionCondition, clockCondition}, problem.Condition)
 	})
 }
 
@@ -130,6 +132,7 @@ func (s Status) FindProblems() []Problem {
 		problems.addNodeProblems(node, s.IsHealingSuspended)
 		problems.addDiskProblems(node)
 		problems.addTieringProblem(node)
+		problems.addClockProblem(node)
 	}
 	problems.addBlockingDisks(s)
 	problems.addControllerFailure(s)
@@ -340,6 +343,17 @@ func (list *problemList) addFullDirectory(s Status) {
 	if s.IsDirectoryFull {
 		list.add(observation.SeverityWarning, fullDirectoryCondition, s.Metadata.Leader,
 			"If names are a mistake, remove them with `sensorlog delete` and run `sensorlog directory rebuild`. Otherwise raise --directory-limit on all nodes.")
+	}
+}
+
+func (list *problemList) addClockProblem(node NodeStatus) {
+	skew, direction := time.Duration(node.ClockSkewSeconds)*time.Second, "ahead"
+	if skew < 0 {
+		direction = "behind"
+	}
+	if skew != 0 {
+		list.add(observation.SeverityWarning, clockCondition, node.Name,
+			fmt.Sprintf("Check their time synchronization, such as NTP. The clock of %s is %v %s.", node.Name, skew.Abs(), direction))
 	}
 }
 

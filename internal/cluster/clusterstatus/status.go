@@ -71,6 +71,8 @@ type NodeStatus struct {
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
 	observation.StorageReport
+	// ClockSkewSeconds is how far the node's clock is ahead of the cluster's time, or 0 if they agree.
+	ClockSkewSeconds int64 `json:"clock_skew_seconds,omitempty"`
 	// SupportedFormat is the newest format version that the node's release supports.
 	SupportedFormat topology.FormatVersion `json:"supported_format_version,omitempty"`
 }

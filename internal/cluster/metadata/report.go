@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
@@ -31,6 +32,9 @@ func (a *Agent) AttachStorage(describe func() observation.StorageReport) {
 	a.describeStorage.Store(&describe)
 }
 
+// AttachClock supplies the node's reports. getSkew does no I/O.
+func (a *Agent) AttachClock(getSkew func() time.Duration) { a.getClockSkew.Store(&getSkew) }
+
 func (a *Agent) reportRetention(report *observation.NodeReport) {
 	if getProblem := a.getRetentionProblem.Load(); getProblem != nil {
 		report.RetentionProblem = (*getProblem)()
@@ -51,6 +55,9 @@ func (a *Agent) handleReport(context.Context, struct{}) (*observation.NodeReport
 	report.RouteEpochs.Raise(topology.MetadataShard, a.Recovery.ReservedEpoch())
 	if describe := a.describeStorage.Load(); describe != nil {
 		report.StorageReport = (*describe)()
+	}
+	if getSkew := a.getClockSkew.Load(); getSkew != nil {
+		report.ClockSkewSeconds = int64((*getSkew)() / time.Second)
 	}
 	report.IsStale = a.Cache.CheckStale() != nil
 	report.StaleNodes = a.Cache.ListStaleNodes()

@@ -25,6 +25,8 @@ type NodeReport struct {
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
 	StorageReport
+	// ClockSkewSeconds is the result of clock.Clock.GetSkew.
+	ClockSkewSeconds int64 `json:"clock_skew_seconds,omitempty"`
 	// ControllerFailure says why the leader of the metadata group does not reconcile the cluster,
 	// and StalledMoves why the move of a shard makes no progress.
 	ControllerFailure string                      `json:"controller_failure,omitempty"`

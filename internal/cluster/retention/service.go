@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/clock"
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
@@ -58,7 +59,7 @@ type Config struct {
 	Engine    Engine
 	Queries   *query.Service
 	Shards    ShardCounter
-	ReadClock ClockReader
+	ReadClock clock.Reader
 	Format    *topology.ClusterFormat
 	Logger    *slog.Logger
 	// ReadUptime is wal.ReadUptime. A single node stores what it has measured at ClockPath.

@@ -52,7 +52,7 @@ func (s *TokenStore) prepareScopedChange(ctx context.Context) (*tokenIndex, erro
 	if index.err != nil {
 		return nil, index.err
 	}
-	return index, index.checkAuthor(ctx)
+	return index, index.checkAuthor(ctx, s.clock.Now())
 }
 
 const scopedChangeTimeout = 10 * time.Second
@@ -92,7 +92,7 @@ func CheckScopedToken(roles Roles, match []string) error {
 func (s *TokenStore) issueScopedToken(ctx context.Context, index *tokenIndex, secret string, token storedToken, otherChanges ...scopedState) (IssuedToken, error) {
 	checkExisting := func() (*scopedEntry, error) {
 		switch existing := s.scoped.findEntry(token.ID); {
-		case existing != nil && !existing.isValid(), slices.Contains(index.revokedIDs, token.ID):
+		case existing != nil && !existing.isValid(s.clock.Now()), slices.Contains(index.revokedIDs, token.ID):
 			return nil, refusef("token %s was revoked or has expired; generate a new secret", token.ID)
 		case existing != nil && !existing.hasDefinitionOf(token), index.byHash[token.Hash] != nil:
 			return nil, newRedefinitionError(token.ID)
@@ -141,16 +141,16 @@ func (s *TokenStore) findScopedTarget(ctx context.Context, id string) (*tokenInd
 }
 
 // rotateScoped is Rotate for a scoped token. replacement lacks its roles, scope and description.
-func (s *TokenStore) rotateScoped(ctx context.Context, id string, overlap time.Duration, secret string, replacement storedToken) (issued IssuedToken, err error) {
+func (s *TokenStore) rotateScoped(ctx context.Context, id string, overlap time.Duration, expiry time.Time, secret string, replacement storedToken) (issued IssuedToken, err error) {
 	index, previous, err := s.findScopedTarget(ctx, id)
 	if err != nil {
 		return IssuedToken{}, err
 	}
-	if previous.isValid() {
+	if previous.isValid(s.clock.Now()) {
 		ended := newRevocation(id)
 		if overlap > 0 {
 			ended = previous.scopedState
-			ended.ExpiresAt = time.Now().UTC().Add(overlap)
+			ended.ExpiresAt = expiry
 		}
 		replacement.Roles, replacement.Match, replacement.Description = previous.Roles, previous.Match, previous.Description
 		issued, err = s.issueScopedToken(ctx, index, secret, replacement, ended)
@@ -182,7 +182,7 @@ func (s *TokenStore) listScopedTokens() (tokens []Token) {
 		return nil
 	}
 	for _, entry := range s.scoped.listEntries() {
-		if entry.isValid() {
+		if entry.isValid(s.clock.Now()) {
 			tokens = append(tokens, entry.Token)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -49,7 +50,7 @@ func newRevocation(id string) scopedState {
 	return scopedState{storedToken: storedToken{Token: Token{ID: id}}, IsRevoked: true}
 }
 
-func (s *scopedState) isValid() bool { return !s.IsRevoked && !s.isExpired() }
+func (s *scopedState) isValid(now time.Time) bool { return !s.IsRevoked && !s.isExpired(now) }
 
 // scopedEntry is an element of a scopedTable. Its state is immutable.
 type scopedEntry struct {

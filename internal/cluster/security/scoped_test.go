@@ -149,7 +149,7 @@ func TestIncompleteReadOfTheLogRevivesNoToken(t *testing.T) {
 		t.Fatalf("synchronize returned %v and saveFile %v, expected only the first to fail", syncErr, saveErr)
 	}
 	for _, node := range []*scopedCopy{joined, newTestCopy(t, log, disk, current)} {
-		if entry := node.findEntry("revoked"); entry != nil && entry.isValid() {
+		if entry := node.findEntry("revoked"); entry != nil && entry.isValid(time.Now()) {
 			t.Error("the revoked token is valid")
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/clock"
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
@@ -32,7 +33,8 @@ type TokenStore struct {
 	cluster         Cluster
 	hasCertificates bool
 	index           atomic.Pointer[tokenIndex]
-	scoped          *scopedCopy // Nil without AttachScopedTokens.
+	scoped          *scopedCopy  // Nil without AttachScopedTokens.
+	clock           *clock.Clock // Nil without AttachClock.
 	// isAnnounced says that the map has the record at announcementKey.
 	isAnnounced atomic.Bool
 
@@ -96,8 +98,11 @@ func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, *s
 			return 0, nil, fmt.Errorf("this node cannot check the token yet: %w", err)
 		}
 	}
-	if token == nil || token.isExpired() {
+	if token == nil {
 		return 0, nil, ErrInvalidToken
+	}
+	if err := s.checkExpiry(ctx, token); err != nil {
+		return 0, nil, err
 	}
 	if confirmation != nil {
 		if err := confirmation.await(ctx); err != nil {

@@ -42,7 +42,9 @@ type Token struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
-func (t *Token) isExpired() bool { return !t.ExpiresAt.IsZero() && !time.Now().Before(t.ExpiresAt) }
+func (t *Token) isExpired(now time.Time) bool {
+	return !t.ExpiresAt.IsZero() && !now.Before(t.ExpiresAt)
+}
 
 // IssuedToken is a new token.
 type IssuedToken struct {
@@ -79,8 +81,11 @@ func decodeRecord(encoded string) (tokenRecord, error) {
 	if record.FormatVersion != recordFormatVersion {
 		return tokenRecord{}, fmt.Errorf("token record has format version %d, expected %d", record.FormatVersion, recordFormatVersion)
 	}
-	record.Tokens = slices.DeleteFunc(record.Tokens, func(token storedToken) bool { return token.isExpired() })
 	return record, nil
+}
+
+func (r *tokenRecord) removeExpiredTokens(now time.Time) {
+	r.Tokens = slices.DeleteFunc(r.Tokens, func(token storedToken) bool { return token.isExpired(now) })
 }
 
 func (r *tokenRecord) findToken(id string) *storedToken {
@@ -182,14 +187,18 @@ func (s *TokenStore) Rotate(ctx context.Context, id string, overlap time.Duratio
 	if token.ID == id {
 		return IssuedToken{}, refusef("the replacement has the secret of token %s; generate a new secret", id)
 	}
-	err := s.changeRecord(ctx, formatSubject(id), func(record *tokenRecord) error {
+	expiry, err := s.computeExpiry(ctx, overlap)
+	if err != nil {
+		return IssuedToken{}, err
+	}
+	err = s.changeRecord(ctx, formatSubject(id), func(record *tokenRecord) error {
 		previous := record.findToken(id)
 		if previous == nil && record.findToken(token.ID) != nil { // The overlap of an earlier copy of the request has ended.
 			return nil
 		} else if previous == nil {
 			return errUnknownID
 		}
-		if expiry := time.Now().UTC().Add(overlap); previous.ExpiresAt.IsZero() || expiry.Before(previous.ExpiresAt) {
+		if previous.ExpiresAt.IsZero() || expiry.Before(previous.ExpiresAt) {
 			previous.ExpiresAt = expiry
 		}
 		token.Roles, token.Description = previous.Roles, previous.Description
@@ -199,7 +208,7 @@ func (s *TokenStore) Rotate(ctx context.Context, id string, overlap time.Duratio
 		return record.revokeToken(id)
 	})
 	if errors.Is(err, errUnknownID) {
-		return s.rotateScoped(ctx, id, overlap, secret, token)
+		return s.rotateScoped(ctx, id, overlap, expiry, secret, token)
 	} else if err != nil {
 		return IssuedToken{}, err
 	}
@@ -213,7 +222,7 @@ func (s *TokenStore) Rotate(ctx context.Context, id string, overlap time.Duratio
 // describeIssuedToken reads the committed token, which another copy of the request may have created.
 func (s *TokenStore) describeIssuedToken(hash, secret string) (IssuedToken, error) {
 	token := s.index.Load().byHash[hash]
-	if token == nil {
+	if token == nil || token.isExpired(s.clock.Now()) {
 		return IssuedToken{}, refusef("an earlier copy of this request has created token %s, which has been revoked or has expired since", hash[:idLength])
 	}
 	return IssuedToken{Token: *token, Secret: secret}, nil
@@ -241,11 +250,12 @@ func (s *TokenStore) List(ctx context.Context) ([]Token, error) {
 	encoded := s.index.Load().encoded
 	record, err := decodeRecord(encoded)
 	if err == nil {
-		err = checkAuthor(ctx, encoded, record)
+		err = checkAuthor(ctx, encoded, record, s.clock.Now())
 	}
 	if err != nil {
 		return nil, err
 	}
+	record.removeExpiredTokens(s.clock.Now())
 	tokens := []Token{}
 	for _, token := range record.Tokens {
 		tokens = append(tokens, token.Token)
@@ -263,7 +273,10 @@ func (s *TokenStore) changeRecord(ctx context.Context, subject string, change fu
 	return s.cluster.ChangeRecord(ctx, subject, recordKey, func(previous string) (string, error) {
 		record, err := decodeRecord(previous)
 		if err == nil && previous != string(ownResult) { // The change itself may have locked its author out.
-			err = checkAuthor(ctx, previous, record)
+			err = checkAuthor(ctx, previous, record, s.clock.Now())
+		}
+		if earliest, _, isKnown := s.clock.GetBounds(); isKnown {
+			record.removeExpiredTokens(earliest)
 		}
 		if err == nil {
 			err = change(&record)

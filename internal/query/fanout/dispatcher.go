@@ -36,6 +36,7 @@ type Config struct {
 	Memory     *memory.Budget
 	Registerer prometheus.Registerer   // May be nil.
 	Format     *topology.ClusterFormat // Nil allows every format.
+	Now        func() time.Time        // The cluster's time. Default: time.Now.
 }
 
 // Engine is the part of engine.Engine that queries use.

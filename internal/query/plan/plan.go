@@ -62,6 +62,13 @@ type Plan struct {
 	Evaluation *aggregate.Plan
 }
 
+// SetDefaultNow sets p.Now if it is 0, and the answer depends on it.
+func (p *Plan) SetDefaultNow(getNow func() time.Time) {
+	if p.Now == 0 && (p.IsTimeWeighted() || p.ListsSilentSeries()) {
+		p.Now = getNow().UnixNano()
+	}
+}
+
 // Prepare validates p and fills in defaults and derived fields.
 func (p *Plan) Prepare() (err error) {
 	switch {
@@ -87,9 +94,7 @@ func (p *Plan) Prepare() (err error) {
 	}
 	p.Timeout = cmp.Or(p.Timeout, DefaultTimeout)
 	p.MaxSeries = cmp.Or(p.MaxSeries, DefaultMaxSeries)
-	if p.Now == 0 && (p.IsTimeWeighted() || p.ListsSilentSeries()) {
-		p.Now = time.Now().UnixNano()
-	}
+	p.SetDefaultNow(time.Now)
 	if p.Operation == OperationAggregate || p.Operation == OperationWindows {
 		p.Evaluation, err = aggregate.NewPlan(p.Aggregation, p.Windows, p.Range, p.Now)
 	} else if p.Aggregation.IsAnalysis() {

@@ -47,6 +47,8 @@ type SharedOptions struct {
 	ClusterID string
 	Objects   objectstore.Store
 	DiskID    uint64 // See tiering.Node.
+	// GetTimeBounds is that of tiering.Node. Default: both bounds are Now.
+	GetTimeBounds func() (earliest, latest time.Time, isKnown bool)
 	// PrefetchesObjects lets readers fetch objects ahead, on goroutines of their own.
 	PrefetchesObjects bool
 
@@ -134,6 +136,9 @@ func NewShared(options SharedOptions) *Shared {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
+	if options.GetTimeBounds == nil {
+		options.GetTimeBounds = func() (_, _ time.Time, _ bool) { return options.Now(), options.Now(), true }
+	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MergeFanIn = max(2, cmp.Or(options.MergeFanIn, 16))
 	options.UnmergedSegments = max(0, cmp.Or(options.UnmergedSegments, 4))
@@ -160,6 +165,7 @@ func NewShared(options SharedOptions) *Shared {
 	idleBytes := int(min(maxIdleBytes, options.Memory.LimitBytes(memory.Maintenance)/2))
 	shared.flushWorkspaces.limitBytes, shared.mergeWorkspaces.limitBytes = idleBytes, idleBytes
 	shared.tiering.Store, shared.tiering.ClusterID, shared.tiering.DiskID = options.Objects, options.ClusterID, options.DiskID
+	shared.tiering.GetTimeBounds = options.GetTimeBounds
 	shared.cache.UseObjectStore(options.Objects, options.PrefetchesObjects)
 	shared.recent = dedup.NewRecentTable(options.Now, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)
 	return shared

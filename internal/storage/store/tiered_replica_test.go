@@ -72,12 +72,7 @@ func (r *tieredReplica) runJobs(duration time.Duration) {
 		if r.applied > r.Durable().Index {
 			requireNoError(r.t, r.flushAll())
 		}
-		command, hasWorked, _ := r.RunTiering(r.t.Context(), tiering.Request{
-			Term: r.term, Random: [2]uint64{r.random.Uint64(), r.random.Uint64()}, ForcedIndex: r.findWrittenIndex(),
-			ListMemberStubs: func(context.Context) (tiering.Stubs, bool) {
-				return tiering.Stubs{DurableIndex: math.MaxUint64, DiskIDs: r.peerDiskIDs}, true
-			},
-		})
+		command, hasWorked, _ := r.RunTiering(r.t.Context(), r.buildRequest(r.findWrittenIndex()))
 		if command != nil {
 			r.applyNext(command)
 		}
@@ -89,6 +84,15 @@ func (r *tieredReplica) runJobs(duration time.Duration) {
 		}
 	}
 	r.t.Fatal("the jobs do not end")
+}
+
+func (r *tieredReplica) buildRequest(forcedIndex topology.LogIndex) tiering.Request {
+	return tiering.Request{
+		Term: r.term, Random: [2]uint64{r.random.Uint64(), r.random.Uint64()}, ForcedIndex: forcedIndex,
+		ListMemberStubs: func(context.Context) (tiering.Stubs, bool) {
+			return tiering.Stubs{DurableIndex: math.MaxUint64, DiskIDs: r.peerDiskIDs}, true
+		},
+	}
 }
 
 // findWrittenIndex returns the end of the last local segment with readings.

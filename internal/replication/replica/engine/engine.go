@@ -77,6 +77,9 @@ type Config struct {
 	MaxBatchDelay          time.Duration
 	Logger                 *slog.Logger
 	Registerer             prometheus.Registerer
+	// Now and GetTimeBounds are those of store.SharedOptions.
+	Now           func() time.Time
+	GetTimeBounds func() (earliest, latest time.Time, isKnown bool)
 }
 
 // Engine runs a Host in real time. It is safe for concurrent use.
@@ -119,7 +122,7 @@ func Start(config Config) (*Engine, error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
 		shared: store.NewShared(store.SharedOptions{
-			Memory: config.Memory, Queue: config.Queue, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
+			Memory: config.Memory, Queue: config.Queue, Now: config.Now, GetTimeBounds: config.GetTimeBounds, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
 			MaxOpenFiles: computeMaxOpenFiles(), Disk: config.Disk, HasCompleteOmissions: config.HasCompleteOmissions,
 			ClusterID: config.ClusterID, Objects: config.Objects, DiskID: identifyDisk(config.Machine, config.Directory), PrefetchesObjects: true,
 		}),

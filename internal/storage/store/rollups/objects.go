@@ -33,8 +33,14 @@ func (p *Planner) AwaitsPeerCopy(current *manifest.Version) bool {
 	return current.PrefersRollupCopy() && !p.Objects.HasNoPeerCopy.Load()
 }
 
+// isRetryPending reports whether the delay that ends at the Unix time endSeconds is running. A step of the clock to before its start ends it.
+func (p *Planner) isRetryPending(endSeconds int64) bool {
+	remainingSeconds := endSeconds - p.Now().Unix()
+	return 0 < remainingSeconds && remainingSeconds <= objectRetrySeconds
+}
+
 func (p *Planner) loadDeferredDays() deferredDays {
-	if deferred := p.Objects.deferred.Load(); deferred != nil && p.Now().Unix() < deferred.endSeconds {
+	if deferred := p.Objects.deferred.Load(); deferred != nil && p.isRetryPending(deferred.endSeconds) {
 		return *deferred
 	}
 	return deferredDays{endSeconds: NeverDue}
@@ -59,7 +65,7 @@ func (p *Planner) deferDays(days row.TimeRange) {
 }
 
 func (j *job) allowObjectReads() {
-	if j.planner.Now().Unix() >= j.planner.Objects.OutageEndSeconds.Load() {
+	if !j.planner.isRetryPending(j.planner.Objects.OutageEndSeconds.Load()) {
 		j.reader.layers.SetObjectAccess(segment.ObjectAccess{Context: j.ctx})
 	}
 }

@@ -77,8 +77,8 @@ func (c *collection) addClaims(scans []*directoryScan) {
 
 // reportOtherHistory logs one list per hour, unless the rebuild of a missing object may need it.
 func (c *collection) reportOtherHistory(url string) {
-	if !c.hasMissingObject && c.now.Sub(c.reportTime) >= time.Hour {
-		c.reportTime = c.now
+	if !c.hasMissingObject && !c.isWithin(c.reportTime, time.Hour) {
+		c.reportTime = c.Now()
 		c.Versions.Logger.Warn("the list of a copy of the cluster, or of its state before a move or a recovery, keeps objects from deletion; "+
 			"remove that file once no such disks will run again, and the status shows no missing object", "list", url)
 	}

@@ -45,13 +45,13 @@ const (
 //
 // An object is identified by its name, which is unique. Several URLs may lead to the same storage.
 //
-// Within one history, a wrong clock thus deletes nothing that a later read needs.
+// A minority of wrong clocks shortens no grace period: see Node.GetTimeBounds. Within one history, even a majority deletes nothing that a later read needs.
 type collection struct {
 	*Worker
 	current  *manifest.Version
 	request  Request
 	settings Settings
-	now      time.Time
+	now      time.Time // The lower bound of the time.
 	// history is that of current.Objects. ordinals maps the names of its objects to their last listings.
 	history      []*segment.Listing
 	ordinals     map[string]int
@@ -96,20 +96,21 @@ func (w *Worker) ListStubs(current *manifest.Version) Stubs {
 	return stubs
 }
 
-func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, settings Settings) job {
+func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, settings Settings, earliest time.Time) job {
 	isUnchanged := w.collectTerm == request.Term && w.collectSettings == settings && slices.Equal(w.collectPeers, request.Peers)
-	if w.Now().Before(w.collectTime) && isUnchanged || w.isDelayed(collectJobName) {
+	interval := min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))
+	if w.isWithin(w.collectTime, interval) && isUnchanged || w.isDelayed(collectJobName) {
 		return nil
 	}
 	return func(ctx context.Context) (*segment.Listing, error) {
-		c := &collection{Worker: w, current: current, request: request, settings: settings, now: w.Now(), history: current.Objects.History, ordinals: map[string]int{}, claimedNames: map[string]bool{}}
+		c := &collection{Worker: w, current: current, request: request, settings: settings, now: earliest, history: current.Objects.History, ordinals: map[string]int{}, claimedNames: map[string]bool{}}
 		c.listMemberStubs = sync.OnceValues(func() (Stubs, bool) { return request.ListMemberStubs(ctx) })
 		if err := c.collectDirectories(ctx); err != nil {
 			return nil, fmt.Errorf("delete unused objects: %w", err)
 		}
 		if c.removalCount < maxRemovalCount {
 			w.collectSettings, w.collectPeers = settings, request.Peers
-			w.collectTime, w.collectTerm = w.Now().Add(min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))), request.Term
+			w.collectTime, w.collectTerm = w.Now(), request.Term
 		}
 		return nil, nil
 	}
@@ -224,8 +225,8 @@ func removeSuffixes(fileName string) string {
 func (c *collection) publishList(ctx context.Context, scan *directoryScan) (err error) {
 	list := publishedList{history: c.history, diskIDs: c.ownDiskIDs, tombstones: c.tombstones, rollupsFloor: c.current.Floors.Rollups}
 	encoded, previous := list.encode(), c.published[scan.url]
-	next := publication{hash: xxh3.Hash128(encoded).Bytes(), time: c.now, grace: c.settings.Grace}
-	if previous.hash == next.hash && previous.grace == next.grace && c.now.Sub(previous.time) < next.grace/publicationsPerGrace && (previous.fileName != "") == scan.isInUse() {
+	next := publication{hash: xxh3.Hash128(encoded).Bytes(), time: c.Now(), grace: c.settings.Grace}
+	if previous.hash == next.hash && previous.grace == next.grace && c.isWithin(previous.time, next.grace/publicationsPerGrace) && (previous.fileName != "") == scan.isInUse() {
 		return nil
 	}
 	if scan.isInUse() {

@@ -34,7 +34,7 @@ func parseObjectName(fileName string) (name objectName, isValid bool) {
 }
 
 func (w *Worker) newObjectName(request Request, settings Settings) objectName {
-	return objectName{request.Term, w.Now().Add(settings.Grace).Unix(), w.Node.DiskID, request.Random[1]}
+	return objectName{request.Term, w.readLatestTime().Add(settings.Grace).Unix(), w.Node.DiskID, request.Random[1]}
 }
 
 // LocateRestored returns the URL of the copy of a backup's object with the given hash. All founders of the shard choose the same.

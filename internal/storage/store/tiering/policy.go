@@ -20,8 +20,10 @@ const (
 	minPartialBytes = 16 << 10
 )
 
+// isOlder is also true for a flush time in the future. The age of that segment is unknown, and it would block all later ones.
 func (w *Worker) isOlder(stored *manifest.Segment, age time.Duration) bool {
-	return w.Now().Sub(time.Unix(stored.FlushSeconds, 0)) >= age
+	elapsed := w.Now().Sub(time.Unix(stored.FlushSeconds, 0))
+	return elapsed >= age || elapsed < -clockSkewMargin
 }
 
 // planUpload returns the oldest neighbors that the list does not cover, and that make an object now, or nil.

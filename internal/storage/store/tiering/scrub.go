@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 )
 
-// scrubIntervalSeconds is the time between a leader's searches for missing objects. One takes a request per 1,000 objects.
-const scrubIntervalSeconds = 600
+// scrubInterval is the time between a leader's searches for missing objects. One takes a request per 1,000 objects.
+const scrubInterval = 10 * time.Minute
 
 // chooseScrubJob checks whether a lost object is back. A leader also looks for missing objects, so that they show before a query needs one.
 func (w *Worker) chooseScrubJob(current *manifest.Version, request Request) (name string, _ job) {
@@ -23,7 +24,7 @@ func (w *Worker) chooseScrubJob(current *manifest.Version, request Request) (nam
 			lost = append(lost, stored)
 		}
 	}
-	isDue := request.Term != 0 && len(current.Objects.Listings) > 0 && w.Now().Unix() >= w.scrubSeconds
+	isDue := request.Term != 0 && len(current.Objects.Listings) > 0 && !w.isWithin(w.scrubTime, scrubInterval)
 	if !isDue && len(lost) == 0 {
 		return "", nil
 	}
@@ -32,7 +33,7 @@ func (w *Worker) chooseScrubJob(current *manifest.Version, request Request) (nam
 			if err := w.findMissingObjects(ctx, current); err != nil {
 				return nil, err
 			}
-			w.scrubSeconds = w.Now().Unix() + scrubIntervalSeconds
+			w.scrubTime = w.Now()
 		}
 		for i := range lost { // One failure ends the job, so each job starts elsewhere.
 			if err := lost[(request.Random[0]%uint64(len(lost))+uint64(i))%uint64(len(lost))].ProbeObject(ctx); err != nil {

@@ -101,7 +101,7 @@ func (u *upload) storeObject(ctx context.Context, stored *manifest.Segment) (*se
 	if err != nil {
 		return nil, fmt.Errorf("upload log range [%d, %d]: %w", listing.First, listing.Last, err)
 	}
-	listing.UploadSeconds = u.Now().Unix()
+	listing.UploadSeconds = u.readLatestTime().Unix()
 	return listing, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +25,8 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
 )
 
-// retrySeconds is the delay before a failed job is repeated. The jobs for other objects continue meanwhile.
-const retrySeconds = 5
+// retryDelay is the delay before a failed job is repeated. The jobs for other objects continue meanwhile.
+const retryDelay = 5 * time.Second
 
 // Settings are those of the cluster.
 type Settings struct {
@@ -42,8 +43,10 @@ type Node struct {
 	Store     objectstore.Store // Nil in a process that reads and writes no object.
 	ClusterID string
 	// DiskID identifies the node's data directory on its machine. A copy of that directory has another one.
-	DiskID   uint64
-	settings atomic.Pointer[Settings]
+	DiskID uint64
+	// GetTimeBounds returns the bounds of the true time that a majority of clocks gives. A grace period starts at latest, and ends by earliest.
+	GetTimeBounds func() (earliest, latest time.Time, isKnown bool)
+	settings      atomic.Pointer[Settings]
 }
 
 // SetSettings starts the uploads, or changes them. Every node of the cluster must be able to read listings.
@@ -95,20 +98,20 @@ type Worker struct {
 	failures map[string]failure
 
 	// Only Step uses these fields.
-	scrubSeconds    int64     // The Unix time of the next scrub.
-	collectTime     time.Time // The time of the next collection, unless the term, the peers or the settings have changed.
-	collectSettings Settings
-	collectTerm     topology.Term
-	collectPeers    []topology.ReplicaID
-	published       map[string]publication // By directory.
-	ownDiskIDs      []uint64               // Ascending. See collection.
-	reportTime      time.Time              // Of the last logged list of another history.
+	scrubTime, collectTime time.Time // The ends of the last complete scrub and collection.
+	latestTime             time.Time // The upper bound of the time at which the present job was chosen.
+	collectSettings        Settings
+	collectTerm            topology.Term
+	collectPeers           []topology.ReplicaID
+	published              map[string]publication // By directory.
+	ownDiskIDs             []uint64               // Ascending. See collection.
+	reportTime             time.Time              // Of the last logged list of another history.
 }
 
 // failure is the last error of a job, which is known by the URL of its input or else by its name.
 type failure struct {
-	err          error
-	retrySeconds int64
+	err  error
+	time time.Time
 }
 
 // IsActive reports whether Step can have work for current.
@@ -176,10 +179,12 @@ func (w *Worker) chooseLeaderJob(current *manifest.Version, request Request) (na
 		return unlisted.URL, func(context.Context) (*segment.Listing, error) { return unlisted, nil }
 	}
 	settings := w.Node.Settings()
-	if settings.Location == "" {
+	earliest, latest, isTimeKnown := w.Node.GetTimeBounds()
+	if settings.Location == "" || !isTimeKnown {
 		return "", nil
 	}
-	if collect := w.chooseCollectJob(current, request, settings); collect != nil {
+	w.latestTime = latest
+	if collect := w.chooseCollectJob(current, request, settings, earliest); collect != nil {
 		return collectJobName, collect
 	}
 	upload := &upload{Worker: w, current: current, request: request, settings: settings}
@@ -195,11 +200,25 @@ func (w *Worker) chooseLeaderJob(current *manifest.Version, request Request) (na
 	return "", nil
 }
 
+// isWithin reports whether less than delay has passed since start. A corrected time has no monotonic reading, so a step backward ends the delay.
+func (w *Worker) isWithin(start time.Time, delay time.Duration) bool {
+	elapsed := w.Now().Sub(start)
+	return 0 <= elapsed && elapsed < delay
+}
+
+// readLatestTime returns the start of a grace period that begins now. The clock may have stepped since the job was chosen.
+func (w *Worker) readLatestTime() time.Time {
+	if _, latest, isKnown := w.Node.GetTimeBounds(); isKnown {
+		return latest
+	}
+	return slices.MaxFunc([]time.Time{w.latestTime, w.Now()}, time.Time.Compare)
+}
+
 func (w *Worker) isDelayed(name string) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	failed, hasFailed := w.failures[name]
-	return hasFailed && w.Now().Unix() < failed.retrySeconds
+	return hasFailed && w.isWithin(failed.time, retryDelay)
 }
 
 // isLost reports whether the last fetch of a listing's stub has found an object missing or damaged.
@@ -217,7 +236,7 @@ func (w *Worker) recordResult(name string, err error) {
 	}
 	delete(w.failures, name)
 	if err != nil {
-		w.failures[name] = failure{err, w.Now().Unix() + retrySeconds}
+		w.failures[name] = failure{err, w.Now()}
 	}
 }
 
@@ -225,7 +244,7 @@ func (w *Worker) recordResult(name string, err error) {
 func (w *Worker) forgetFailures() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	maps.DeleteFunc(w.failures, func(_ string, failed failure) bool { return w.Now().Unix() > failed.retrySeconds })
+	maps.DeleteFunc(w.failures, func(_ string, failed failure) bool { return !w.isWithin(failed.time, retryDelay+time.Second) })
 }
 
 // updateCleanedIndexes ends the tombstones' effect on the stubs in which they hide nothing. It reads no object.
@@ -302,7 +321,7 @@ func (w *Worker) findFailure() (err error) {
 	var newest failure
 	for name, failed := range w.failures {
 		// A search for substitutes fails only beside a lost object, which the status reports instead.
-		if name != uploadJobName && name != substituteJobName && failed.retrySeconds > newest.retrySeconds {
+		if name != uploadJobName && name != substituteJobName && failed.time.After(newest.time) {
 			newest = failed
 		}
 	}
