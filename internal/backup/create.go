@@ -147,6 +147,9 @@ func (d Directory) publishManifest(ctx context.Context, manifest *Manifest) erro
 		return err
 	}
 	defer release()
+	if err := d.confirmUnusedName(manifest.Name); err != nil {
+		return err
+	}
 	if err := d.confirmFiles(manifest); err != nil {
 		return err
 	}

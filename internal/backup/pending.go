@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
@@ -31,6 +32,21 @@ func (d Directory) addPendingManifest(ctx context.Context, name string, encoded 
 			_ = d.FS.Remove(path) // Otherwise it expires.
 		}
 	}, err
+}
+
+// confirmUnusedName fails if another command has chosen the name of the caller's pending copy, which a lost lock allows. Each command writes its
+// copy first, and keeps it until its manifest is stored. So at least one sees the other, and none overwrites or withdraws the other's manifest.
+func (d Directory) confirmUnusedName(name string) error {
+	copies, err := d.listPinObjects(pendingDirectory)
+	if err != nil || !d.isRemote() {
+		return err
+	}
+	copies = slices.DeleteFunc(copies, func(pending bucketPin) bool { return pending.backupName != name })
+	names, err := d.ListNames()
+	if err == nil && (len(copies) > 1 || slices.Contains(names, name)) {
+		return fmt.Errorf("another command has written to %s at the same time, and has also chosen the name %s", d, name)
+	}
+	return err
 }
 
 // readPendingManifests removes the expired copies, and returns the others.
