@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
@@ -59,6 +60,9 @@ func (s *server) collectDigests(ctx context.Context, shard topology.ShardID) (Ve
 	digests, err := s.local.Engine().Digest(ctx, shard)
 	verification := Verification{Index: digests.Index}
 	for _, digest := range digests.Replicas {
+		if isAbsentForMove(s.cache.Map().Group(shard), digest) {
+			continue
+		}
 		result := ReplicaDigest{Node: s.cache.Map().NodeName(digest.Replica.Node())}
 		if digest.Err != nil {
 			result.Error = digest.Err.Error()
@@ -69,6 +73,12 @@ func (s *server) collectDigests(ctx context.Context, shard topology.ShardID) (Ve
 		verification.Replicas = append(verification.Replicas, result)
 	}
 	return verification, err
+}
+
+// isAbsentForMove reports whether a move has yet to create the replica of digest, or has already removed it. The error of a peer is only a text.
+func isAbsentForMove(group *clustermap.Group, digest replica.ReplicaDigest) bool {
+	isMoving := digest.Replica == group.Move.Remove || !slices.Contains(group.Replicas, digest.Replica)
+	return isMoving && digest.Err != nil && strings.Contains(digest.Err.Error(), replica.ErrNoReplica.Error())
 }
 
 // formatExpiredDigest gives equal texts to digests that differ only by rounding. It returns "" if there are no
