@@ -278,7 +278,8 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus)
 				"Acknowledged writes may be lost. Restore one of the current disks, or run `sensorlog node force-recovery`.")
 		case replica.State == ReplicaDiverged:
 			list.add(observation.SeverityWarning, "Shards that have stopped on "+replica.Node+" because their log contradicts the leader's", name,
-				"More than one old disk has returned. Find out which nodes ran on old disks, and start those on empty data directories.")
+				"More than one old disk has returned. Find out which nodes ran on old disks, and stop all of them. "+
+					"Then run `sensorlog node force-recovery`, and start them on empty data directories.")
 		case replica.LacksDownloadSpace && (isCatchingUp || replica.State == ReplicaDamaged):
 			list.add(observation.SeverityWarning, "Shards whose download does not fit on the disk of "+replica.Node, name, downloadSpaceRemedy)
 		case isCatchingUp && hasDiskFailure(replica.Node):

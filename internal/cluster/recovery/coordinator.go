@@ -55,6 +55,9 @@ func (c *Coordinator) ForceRecovery(ctx context.Context, isConfirmed bool, plan 
 	}
 	result := buildRecoveryResult(observed)
 	result.Applied = isConfirmed
+	if err := checkSingleHistory(observed, result.Shards); err != nil {
+		return ForcedRecoveryResult{}, err
+	}
 	if len(result.Shards) == 0 && result.DiskRefusal != "" {
 		return ForcedRecoveryResult{}, rpc.Refusef("nothing was changed: %s", result.DiskRefusal)
 	}
