@@ -152,7 +152,7 @@ func findPieceEnd(text []byte, minBytes int) (end int) {
 // writePiece writes the next lines of the request that r handles.
 func (r *requestState) writePiece(request Request, lines []byte, now time.Time) error {
 	request.Body, request.ContentLength, request.Encoding, request.AccessDelay = bytes.NewReader(lines), int64(len(lines)), "", 0
-	request.RepeatsForbiddenBatch = true // Other pieces may be stored.
+	request.isLaterPiece = r.precedingLineCount > 0
 	err := r.writer.runRequest(LineProtocol, &request, func(piece *requestState, body []byte) error {
 		piece.precedingLineCount = r.precedingLineCount
 		err := piece.writeLines(&request, body, now)

@@ -28,8 +28,9 @@ import (
 //   - checkFarms asks the leaders whether a turbine belongs to another farm.
 //   - A leader checks the IDs of a binary request, which only it can name: store.Store.CheckScope.
 //
-// A collector repeats or discards a refused batch as a whole, so a line outside the scope is only an invalid line. A request with a batch ID
+// A collector repeats or discards a refused batch as a whole, so its line outside the scope is only an invalid line. A request with a batch ID
 // is still refused as a whole: its retry under a wider scope would count as a duplicate, and the omitted lines as stored.
+// So is one without any permitted line, which probably has the wrong token, and which Telegraf then keeps.
 
 var (
 	errOutsideScope = errors.New("the series is outside the scope of the token")
@@ -43,16 +44,15 @@ type scopeState struct {
 	scopeViolation *Error // Set by checkSeries.
 	// omitsForeignLines means that the lines within the scope are stored despite a scopeViolation.
 	omitsForeignLines bool
-	// repeatsForbiddenBatch is Request.RepeatsForbiddenBatch.
-	repeatsForbiddenBatch bool
+	isLaterPiece      bool // That of the Request.
 	// foreignSources has the leader's reason for each turbine and farm that checkFarms has found to be refused.
 	foreignSources map[sharding.Key]error
 }
 
 func newScopeState(protocol Protocol, request *Request) scopeState {
 	return scopeState{
-		scope: request.Scope, repeatsForbiddenBatch: request.RepeatsForbiddenBatch,
-		omitsForeignLines: protocol != Binary && request.BatchID == "" && !request.RefusesPartialWrite,
+		scope: request.Scope, isLaterPiece: request.isLaterPiece,
+		omitsForeignLines: (request.OmitsForeignLines || request.isLaterPiece) && protocol != Binary && request.BatchID == "" && !request.RefusesPartialWrite,
 	}
 }
 
@@ -99,7 +99,7 @@ func (s namedSources) addRow(layout sharding.Layout, named row.Row) {
 
 // checkParsedScope returns an error unless the staged rows may be written.
 func (r *requestState) checkParsedScope() error {
-	if r.scopeViolation != nil && (!r.omitsForeignLines || len(r.records) == 0 && !r.repeatsForbiddenBatch) {
+	if r.scopeViolation != nil && (!r.omitsForeignLines || len(r.records) == 0 && !r.isLaterPiece) {
 		return r.scopeViolation
 	} else if r.scope == nil || len(r.namedHashes) == 0 {
 		return nil

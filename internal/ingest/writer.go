@@ -158,9 +158,11 @@ type Request struct {
 	AccessDelay   time.Duration // The time that the check of its token took, which counts against its timeout.
 	// Scope, unless nil, holds the series that the request may write.
 	Scope *scope.Scope
-	// RepeatsForbiddenBatch means that the client would send no later batch after an error of the class Forbidden.
-	// If all its lines are outside Scope, they are therefore reported as invalid.
-	RepeatsForbiddenBatch bool
+	// OmitsForeignLines makes a line outside Scope an invalid line, if the request has another that is within Scope.
+	// It is for a collector, which can only repeat or discard a refused batch as a whole.
+	OmitsForeignLines bool
+	// isLaterPiece means that earlier lines of the same body may be stored, so the scope can no longer refuse all of it.
+	isLaterPiece bool
 	// DiscardsLargeBatch means that the client may not divide its batch after an error of the class TooLarge; see writeLinesInPieces.
 	DiscardsLargeBatch bool
 	// IsAbandoned, unless nil, reports whether the client has disconnected.

@@ -8,15 +8,17 @@
 
 **Cause.** The scope refused the whole batch with 403, which Telegraf repeats forever, and on which other collectors discard their batch.
 
-**Fix.** Such a line is an invalid line with the cause `scope`, and the others are stored. A line that claims another farm's turbine is too: after a leader's refusal, the node
+**Fix.** For Telegraf and Prometheus, such a line is an invalid line with the cause `scope`, and the others are stored. A line that claims another farm's turbine is too: after a leader's refusal, the node
 asks about each source separately, and parses the body again without the refused ones, so the directory never sees them.
 
 Three answers stay 403. With a batch ID, a retry under a wider scope would be a duplicate, and report the omitted lines as stored. `accept_partial=false` asks for a refusal.
-A request without any permitted line probably has the wrong token. Telegraf gets 400 even then: a full batch of foreign lines would block it for good, and the restart for a new token empties its buffer in memory anyway.
+A request without any permitted line probably has the wrong token, and Telegraf keeps it.
 
-**Cost.** A Telegraf with another farm's token now discards its lines, also with a buffer on disk. A request that claims another farm's turbine takes one more round trip and a second parse.
+**The first version** applied this to every client, and gave Telegraf 400 even without a permitted line. A model's review rejected both: it broke the documented "403, and no line is stored" for programs that can divide a batch, and a mistaken token made Telegraf discard everything.
 
-**Tests.** `TestLinesOutsideTheScopeCostNoOtherLines`, `TestWriteOutsideTheScopeStoresNothing`, `TestCachedTurbineOfAnotherFarmCostsNoValidLine`.
+**Cost.** A whole batch of foreign lines still blocks Telegraf, until its token or its tags are corrected. A request that claims another farm's turbine takes one more round trip and a second parse.
+
+**Test.** `TestLinesOutsideTheScopeCostACollectorNoOtherLines`.
 
 ## A backlog of wide lines
 

@@ -252,18 +252,13 @@ func checkWritesOutsideTheScope(t *testing.T, options harness.Options) {
 	}
 	before := f.describeState()
 	const permitted = "turbine,farm=f1,turbine=t1 power=9 2\nturbine,farm=f1,turbine=new power=9 2\n"
-	requireRefusals := func(token, path, foreign, mixed string) {
-		f.requireAnswer(http.StatusForbidden, token, "POST "+path, foreign)
-		f.requireAnswer(http.StatusForbidden, token, "POST "+path, mixed, "Idempotency-Key", "mixed")
-		f.requireAnswer(http.StatusForbidden, token, "POST "+path+"&accept_partial=false", mixed)
-	}
-	for _, path := range []string{"/write?precision=ns", "/api/v2/write?precision=ns", "/api/v3/write_lp?precision=ns"} {
+	for _, path := range []string{"/write", "/api/v2/write", "/api/v3/write_lp?precision=ns"} {
 		for _, line := range []string{other, "turbine,farm=f1,turbine=t2 power=9 2", "turbine,turbine=t1 power=9 2", other + "malformed value="} {
-			requireRefusals(farmToken, path, line, permitted+line)
+			f.requireAnswer(http.StatusForbidden, farmToken, "POST "+path, permitted+line)
 		}
-		requireRefusals(fieldToken, path, own, permitted+own)
+		f.requireAnswer(http.StatusForbidden, fieldToken, "POST "+path, permitted+own)
 	}
-	requireRefusals(farmToken, "/api/v1/write?db=default", encodeRemoteWrite(t, "f2"), encodeRemoteWrite(t, "f1", "f2"))
+	f.requireAnswer(http.StatusForbidden, farmToken, "POST /api/v1/write", encodeRemoteWrite(t, "f1", "f2"))
 	writer := f.openClient(f.Nodes[1].URL, fieldToken)
 	for _, series := range []string{"f2/t2/power", "f2/new/power", "f1/t2/power", "f1/t1/pitch"} {
 		requireForbidden(t, writeWithClient(t, writer, 9, "f1/t1/power", series))
@@ -292,6 +287,9 @@ func checkWritesOutsideTheScope(t *testing.T, options harness.Options) {
 
 	if text := f.requireAnswer(http.StatusBadRequest, farmToken, "POST /write", own+"malformed value="); !strings.Contains(text, "partial write") {
 		t.Fatalf("a malformed line gets %s, expected a partial write", text)
+	}
+	if text := f.requireAnswer(http.StatusForbidden, farmToken, "POST /write", other, "User-Agent", "Telegraf/1.39"); json.Valid([]byte(text)) {
+		t.Fatalf("Telegraf gets %s, expected plain text, on which it keeps its batch", text)
 	}
 	// A turbine may get a source with its own farm, and move within a scope.
 	f.requireAnswer(http.StatusNoContent, f.createScopedToken(`{_bucket="vibration"}`), "POST /write?db=vibration", other)

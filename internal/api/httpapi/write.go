@@ -113,10 +113,10 @@ func (p *writeParser) parseRequest(request *http.Request) (*ingest.Request, erro
 		AccessDelay:   getAccessDelay(request),
 		Scope:         scope.FromContext(request.Context()),
 
-		IsAbandoned:           func() bool { return http1.IsClientDisconnected(request.Context()) },
-		RefusesPartialWrite:   parameters.refusesPartialWrite,
-		RepeatsForbiddenBatch: isTelegraf(request),
-		DiscardsLargeBatch:    isTelegraf(request) || strings.HasPrefix(request.UserAgent(), "influxdb-client-"),
+		IsAbandoned:         func() bool { return http1.IsClientDisconnected(request.Context()) },
+		RefusesPartialWrite: parameters.refusesPartialWrite,
+		OmitsForeignLines:   isTelegraf(request) || strings.HasPrefix(request.UserAgent(), "Prometheus/"),
+		DiscardsLargeBatch:  isTelegraf(request) || strings.HasPrefix(request.UserAgent(), "influxdb-client-"),
 	}, nil
 }
 
@@ -221,6 +221,10 @@ func sendWriteError(response http.ResponseWriter, request *http.Request, err err
 		failure = &ingest.Error{Class: ingest.Unknown, Message: err.Error()}
 	}
 	mapping := writeFailures[failure.Class]
+	if failure.Class == ingest.Forbidden && needsTextRefusal(request) {
+		http.Error(response, failure.Message, mapping.status)
+		return
+	}
 	body := writeErrorBody{Error: failure.Message, Code: mapping.code, Message: failure.Message, InvalidLines: failure.Lines}
 	if mapping.status == http.StatusServiceUnavailable {
 		body.Outcome = failure.Class.String()
