@@ -113,7 +113,10 @@ func (c *changesCommand) saveCursor() error {
 func (c *changesCommand) printAnswer(ctx context.Context) (err error) {
 	form := url.Values{
 		"match[]": c.Selectors, "cursor": {c.Cursor}, "follow": {strconv.FormatBool(c.Follow)},
-		"step": {c.Step}, "offset": {c.Offset}, "time_zone": {c.TimeZone}, "max_gap": {c.MaxGap}, "end_field": {c.EndField}, "precision": {c.Precision},
+		"step": {c.Step}, "offset": {c.Offset}, "time_zone": {c.TimeZone}, "max_gap": {c.MaxGap}, "precision": {c.Precision},
+	}
+	if c.EndField != "" {
+		form.Set("end_field", c.EndField)
 	}
 	body, err := c.sendWatchedRequest(ctx, http.MethodPost, "/api/v1/changes", form, 0, newRequestWatch(maxChangesSilence))
 	if err != nil {

@@ -61,8 +61,8 @@ func (c *endSeriesCommand) Run(ctx context.Context) error {
 		err = fmt.Errorf("%d series stay open, because no successor has a reading since their last: %s", len(plan.unmatched), formatList(plan.unmatched))
 	}
 	if len(plan.overlapping) > 0 {
-		err = errors.Join(err, fmt.Errorf("%d series overlap their successors, and end at their own last reading. The overlap counts twice, "+
-			"unless you delete them from their successor's first reading on and run this command again: %s", len(plan.overlapping), formatList(plan.overlapping)))
+		err = errors.Join(err, fmt.Errorf("%d series overlap their successors, and end at their own last reading. The time in which both "+
+			"have readings counts twice, unless you delete that time from the old series and run this command again: %s", len(plan.overlapping), formatList(plan.overlapping)))
 	}
 	if !c.Confirm {
 		err = errors.Join(err, errNotConfirmed)
@@ -83,7 +83,7 @@ func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Clie
 		if maps.Equal(successor, last.Labels) { // The selectors also match the new series.
 			continue
 		}
-		isOverlapping, err := hasValueBefore(ctx, cluster, successor, last.Time)
+		isOverlapping, err := detectOverlap(ctx, cluster, last, successor)
 		end, isFound := last.Time, true
 		if isOverlapping {
 			plan.overlapping = append(plan.overlapping, labels.FromMap(last.Labels).String())
@@ -127,14 +127,24 @@ func (c *endSeriesCommand) listOpenSeries(ctx context.Context, cluster *client.C
 	return openSeries, nil
 }
 
-// hasValueBefore reports whether the series with exactly those labels has a reading before end that no staleness marker has ended.
-func hasValueBefore(ctx context.Context, cluster *client.Client, series client.Labels, end time.Time) (bool, error) {
+// detectOverlap reports whether successor has a value from between two readings of the series of last. A tag may return to an
+// earlier value, so readings from before that series began are no overlap.
+func detectOverlap(ctx context.Context, cluster *client.Client, last client.Reading, successor client.Labels) (bool, error) {
+	earlier, isFound, err := findValueBefore(ctx, cluster, successor, last.Time)
+	if isFound {
+		_, isFound, err = findValueBefore(ctx, cluster, last.Labels, earlier.Add(time.Nanosecond))
+	}
+	return isFound, err
+}
+
+// findValueBefore returns the time of the last reading before end of the series with exactly those labels, unless that is a staleness marker.
+func findValueBefore(ctx context.Context, cluster *client.Client, series client.Labels, end time.Time) (last time.Time, isFound bool, err error) {
 	for reading, err := range cluster.Latest(ctx, client.Query{Selectors: []string{labels.FromMap(series).String()}, End: end}) {
 		if err != nil || maps.Equal(reading.Labels, series) {
-			return err == nil && !isStalenessMarker(reading), err
+			return reading.Time, err == nil && !isStalenessMarker(reading), err
 		}
 	}
-	return false, nil
+	return last, false, nil
 }
 
 // findFirstReading returns the time of the first reading from start on of the series with exactly those labels.

@@ -8,6 +8,9 @@
 | One reading ten years ahead left a series open, or ended it then | The Go client's `Latest` has no upper bound by default | Readings over 10 minutes ahead are ignored, in both series |
 | The old gateway's last reading came 1 s after the new one's first, and an hour kept 1,166 of 1,000 kWh | The marker went to the successor's next reading | If the successor already holds a value, the series ends at its own last reading. The command names it and exits with 1, since no marker can remove the overlap itself |
 
-**Cost.** One more query per series.
+The first version took any earlier reading of the successor for an overlap. An independent model's test of the fix showed that this is wrong for a tag that returns to an earlier value, so the old series must now have a reading before that one (`TestEndSeriesTakesNoEarlierHistoryForAnOverlap`).
+A tag that has alternated twice without `end-series` is still reported as an overlap.
+
+**Cost.** One more query per series, and two if its successor has earlier readings.
 
 **Tests.** `TestEndSeriesIgnoresFutureReadingsAndReportsAnOverlap`. `TestEndSeriesEndsNumbersAndStrings` and `TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins` had required that strings stay open, and now require their markers.

@@ -38,3 +38,5 @@ Taking every string for an event was rejected: the snapshot of a status at 1 Hz 
 - No position lies within a deletion. A subscriber that disconnects within its buckets receives them again.
 - Before cluster format 7, an examination still arrives as a `deletion`, a temporary selector shows only as a `floor`, and no position lies within a source.
 - A reading that expires, and that a rewrite removes before the subscriber returns, still shows only as a `floor`. Rollup files do not record which entry changed a bucket.
+
+**Found in the fix,** by an independent model's test: `sensorlog changes` always sent `end_field`, so a node of 0.6.0 refused it. It now sends it only if it is set (`TestChangesOmitsAnUnusedEndField`).

@@ -96,6 +96,7 @@ func TestEndSeriesIgnoresFutureReadingsAndReportsAnOverlap(t *testing.T) {
 m,owner=a,turbine=t1 power=1 9000000000000000000
 m,owner=b,turbine=t1 power=1 T3
 m,owner=b,turbine=t1 power=1 9000000000000000005
+m,owner=a,turbine=t2 power=1 T1
 m,owner=a,turbine=t2 power=1 T4
 m,owner=b,turbine=t2 power=1 T3
 m,owner=b,turbine=t2 power=1 T9
@@ -110,5 +111,15 @@ m,owner=b,turbine=t2 power=1 T9
 		if !strings.Contains(output, expected) {
 			t.Errorf("the latest readings are %q, expected %q among them", output, expected)
 		}
+	}
+}
+
+func TestEndSeriesTakesNoEarlierHistoryForAnOverlap(t *testing.T) {
+	runInParallel(t)
+	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
+	requireWrite(t, node, "", strings.ReplaceAll("m,owner=a v=1 T1\nm,owner=b v=1 T2\nm,owner=b v=1 T3\nm,owner=a v=1 T7\n", "T", "170000000000000000"), http.StatusNoContent)
+	output, err := node.Run("end-series", `{owner="b"}`, "--successor", "owner=a", "--confirm")
+	if err != nil || !strings.Contains(output, ".000000007Z") {
+		t.Errorf("the command printed %q with the error %v, expected an end at the successor's return", output, err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 // testExpiryDuringTheUpgrade lets days expire while two replicas run previousBinary, which omits staleness markers and the
 // sums of nacelle_position from their final rollups. One earlier day has expired on all three.
-func testExpiryDuringTheUpgrade(t *testing.T, previousBinary string) {
+func testExpiryDuringTheUpgrade(t *testing.T, previousBinary string, knowsMarkers bool) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Nodes: 3, Shards: 1, Binary: previousBinary, Flags: []string{"--seal-size", "4KiB"}})
 	first, start := cluster.Nodes[0], time.Now().Truncate(24*time.Hour).Add(-20*24*time.Hour)
@@ -69,7 +69,9 @@ func testExpiryDuringTheUpgrade(t *testing.T, previousBinary string) {
 	requireNoError(t, checkAnswers(first))
 	upgrade(cluster.Nodes[1])
 	cluster.WaitUntilReady()
-	if checkAnswers(cluster.Nodes[1]) == nil {
+	if err := checkAnswers(cluster.Nodes[1]); knowsMarkers {
+		requireNoError(t, err)
+	} else if err == nil {
 		t.Fatal("the final rollups of the previous release give the right answers, expected a difference to repair")
 	}
 	upgrade(cluster.Nodes[2])

@@ -86,8 +86,8 @@ func testUpgrade(t *testing.T, previousBinary string) {
 	if previousFormat < topology.MinimumFormat {
 		delete(upgrades, "one node at a time")
 		t.Run("one node at a time is refused", func(t *testing.T) { testRefusedRollingUpgrade(t, previousBinary) })
-	} else if previousFormat < topology.Format6 {
-		t.Run("days expire meanwhile", func(t *testing.T) { testExpiryDuringTheUpgrade(t, previousBinary) })
+	} else {
+		t.Run("days expire meanwhile", func(t *testing.T) { testExpiryDuringTheUpgrade(t, previousBinary, previousFormat >= topology.Format6) })
 	}
 	for name, upgrade := range upgrades {
 		t.Run(name, func(t *testing.T) {

@@ -9,15 +9,14 @@ import (
 var compactDateLayouts = []string{"2006", "2006.01", "200601", "060102", "20060102", "02012006", "01022006", "2006010215"}
 
 // RefuseCompactDate fails if the edge of a range with the given name is a number that more probably means a date than Unix seconds.
-// That is so if the date lies between 1990 and next year, and the Unix time does not.
+// That is so if the date lies between 1970 and 2262, and the Unix time does not lie between 1990 and next year.
 func RefuseCompactDate(name, text string, now time.Time) error {
-	isPlausible := func(instant time.Time) bool { return instant.Year() >= 1990 && instant.Year() <= now.Year()+1 }
 	unixTime, isNumber := parseUnixSeconds(text)
-	if !isNumber || isPlausible(unixTime) {
+	if !isNumber || unixTime.Year() >= 1990 && unixTime.Year() <= now.Year()+1 {
 		return nil
 	}
 	for _, layout := range compactDateLayouts {
-		if date, err := time.Parse(layout, text); err == nil && isPlausible(date) {
+		if date, err := time.Parse(layout, text); err == nil && date.Year() >= 1970 && date.Year() <= 2262 {
 			return fmt.Errorf("%s %s is ambiguous: write %s for that date, or %s for Unix seconds",
 				name, text, date.Format(time.RFC3339), unixTime.UTC().Format(time.RFC3339Nano))
 		}
