@@ -13,6 +13,6 @@ The forced recovery then kept the other old disk, and gave up 80 acknowledged re
 
 **What remains.** A replica forgets at a restart that it has diverged, until it meets the other history's leader again. A recovery in that state keeps the newest log, and sets the other aside.
 
-**Cost.** The operator must stop one side.
+**Cost.** The operator must stop one side. The earlier steps now end at the refusal, with all data intact; the new ones returned the 80 readings on real processes.
 
 **Test.** `TestForcedRecoveryDoesNotChooseBetweenTwoHistories`.
