@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -279,4 +280,42 @@ func TestHAProxyAnswers502IfANodePausesAfterAHalfClose(t *testing.T) {
 	}
 	requireStatus("invalid", http.StatusBadRequest)
 	requireStatus("m v=1 1", http.StatusBadGateway)
+}
+
+// The backend answers after nginx's timeout for writes.
+func TestNginxTimeoutsOfWrites(t *testing.T) {
+	requireCommand(t, "nginx")
+	t.Parallel()
+	backend := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		var delay <-chan time.Time
+		if duration, err := time.ParseDuration(request.FormValue("delay")); err == nil {
+			delay = time.After(duration)
+		}
+		select {
+		case <-delay:
+			response.WriteHeader(http.StatusNoContent)
+		case <-request.Context().Done():
+		}
+	}))
+	t.Cleanup(backend.Close)
+	proxyURL, client := "http://"+startProxyWithBackend(t, "nginx", backend.URL), http.Client{Timeout: time.Minute}
+	requireStatus := func(path string, bodyBytes, expectedStatus int) {
+		response, err := client.Post(proxyURL+path, "text/plain", strings.NewReader(strings.Repeat("x", bodyBytes)))
+		if err != nil {
+			t.Errorf("%s: %v", path, err)
+			return
+		}
+		defer response.Body.Close()
+		if response.StatusCode != expectedStatus {
+			t.Errorf("%s with %d bytes has status %d, expected %d", path, bodyBytes, response.StatusCode, expectedStatus)
+		}
+	}
+	var requests sync.WaitGroup
+	requests.Go(func() { requireStatus("/write?delay=5s", 10_000_000, http.StatusNoContent) })
+	for range 6 { // These mark every node as failed.
+		requests.Go(func() { requireStatus("/api/v1/write_binary/routes", 1, http.StatusGatewayTimeout) })
+	}
+	requests.Wait()
+	requireStatus("/write?delay=0s", 1, http.StatusNoContent)
 }
