@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,5 +98,19 @@ func TestRemovalIsFollowedWhenOtherAddressesAreUncertified(t *testing.T) {
 	err = (&nodeRemoveCommand{evictionFlags{nodeFlags{flags, "n1"}, true}}).Run(t.Context())
 	if err != nil || !isRemoved.Load() {
 		t.Fatalf("actual error %v and a removal request: %t, expected a success after one", err, isRemoved.Load())
+	}
+}
+
+func TestEvictionEndsWhenTheNodeIsActivated(t *testing.T) {
+	for _, state := range []string{"up", "down", "dead"} {
+		url := startTestServer(t, func(response http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(response, `{"map_version":7,"nodes":[{"name":"n5","state":%q}]}`, state)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		err := (evictionFlags{nodeFlags{clientFlags{URL: []string{url}}, "n5"}, true}).evict(ctx, "remove", "")
+		cancel()
+		if err == nil || !strings.Contains(err.Error(), "was canceled: the node is active again") {
+			t.Errorf("state %s: error = %v, expected the cancellation", state, err)
+		}
 	}
 }

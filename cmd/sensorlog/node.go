@@ -97,6 +97,8 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState clus
 		case isCurrent && status.Nodes[index].State == finalState:
 			fmt.Printf("%s is %s\n", f.Node, finalState)
 			return nil
+		case isCurrent && slices.Contains(activeNodeStates, status.Nodes[index].State):
+			return fmt.Errorf("the request to %s %s was canceled: the node is active again", action, f.Node)
 		case isCurrent:
 			minVersion = status.MapVersion
 			node := status.Nodes[index]
@@ -113,6 +115,9 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState clus
 		}
 	}
 }
+
+// activeNodeStates are the states that the status reports only for a node that is neither draining nor leaving.
+var activeNodeStates = []clustermap.NodeState{clusterstatus.NodeUp, clusterstatus.NodeDown, clusterstatus.NodeDead}
 
 // pollStatus returns the status from the first URL that answers, unless f.Node answers that it has been removed.
 func (f *evictionFlags) pollStatus(ctx context.Context) (status clusterstatus.Status, isRemoved bool, err error) {

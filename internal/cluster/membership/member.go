@@ -138,7 +138,8 @@ func (m *Member) WaitReason() string {
 func (m *Member) SetWaitReason(reason string) { m.waitReason.Store(&reason) }
 
 func (m *Member) checkSettings(clusterMap *clustermap.Map) error {
-	if count := m.config.ShardCount; count != 0 && count != clusterMap.Layout().ShardCount && count != clusterMap.ShardCount {
+	// The map does not record the shard counts between its first and its present one, and a flag that was once valid must stay valid.
+	if count := m.config.ShardCount; count != 0 && (count < clusterMap.Layout().ShardCount || count > clusterMap.ShardCount) {
 		return rpc.Refusef("--shards is %d, but cluster %s was created with %d", count, clusterMap.ClusterID, clusterMap.Layout().ShardCount)
 	}
 	if key := m.config.ShardKey; key != "" && key != clusterMap.ShardKey {
