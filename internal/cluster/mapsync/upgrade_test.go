@@ -2,6 +2,7 @@ package mapsync_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // storeMap gives the directories of machines a map with version, and returns it.
@@ -109,4 +111,17 @@ func serveEarlierRelease(m *metadatatest.Machine, t *testing.T, clusterMap *clus
 	mapsync.HandshakeProcedure.Serve(rpc.NewEndpoint(listener), func(context.Context, mapsync.HandshakeRequest) (mapsync.HandshakeReply, error) {
 		return mapsync.HandshakeReply{Node: m.Config.Self, SupportedFormat: supported, ClusterID: clusterMap.ClusterID, Map: clusterMap.Encoded()}, nil
 	})
+}
+
+// The node has missed its cluster's raise to format 5, and starts while its peers of 0.5.0 do not answer.
+func TestKnownIssueNodeUpgradedAloneRaisesItsFormatPastItsPeers(t *testing.T) {
+	machines := metadatatest.NewMachines(t, 3)
+	storeMap(t, machines, 3)
+	machines[0].Start()
+	metadatatest.RequireOneCluster(t, machines[:1])
+	var result error
+	if actual := machines[0].Agent.Format().Version(); actual > topology.Format5 {
+		result = fmt.Errorf("the node requires format version %d of its peers, expected at most %d", actual, topology.Format5)
+	}
+	knownissue.ExpectFailure(t, result)
 }
