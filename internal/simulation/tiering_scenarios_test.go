@@ -511,3 +511,25 @@ func TestReplicasWithoutAnyRollupsComputeThem(t *testing.T) {
 		s.requireQuery(aggregateQuery, s.a, s.b, s.c)
 	})
 }
+
+// A follower has no job that would meet the outage.
+func TestFailedReadShowsInTheStatusUntilTheStoreReturns(t *testing.T) {
+	runTieredScenario(t, 3, func(s *scenario, _ *segment.Listing) {
+		s.cutOffObjects(s.b)
+		s.restartAll()
+		hasError := func() bool {
+			status, _, _ := s.b.describeTiering(0, 0)
+			return status.Err != nil
+		}
+		if err := s.runQuery(s.b, readingsQuery); !errors.Is(err, segment.ErrObject) {
+			s.fail("a query has the error %v, expected that of the object store", err)
+		}
+		if !s.runUntil(healTimeout, hasError) {
+			s.fail("the status has no error during the outage")
+		}
+		s.cutOffObjects()
+		if !s.runUntil(healTimeout, func() bool { return !hasError() }) {
+			s.fail("the status keeps its error after the outage")
+		}
+	})
+}

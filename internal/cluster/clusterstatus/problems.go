@@ -171,6 +171,8 @@ func (s Status) FindProblems() []Problem {
 func (list *problemList) addNodeProblems(node NodeStatus, isHealingSuspended bool) {
 	switch {
 	case node.State == NodeStale:
+	case node.State == NodeDrained && !node.IsReachable:
+		list.add(observation.SeverityWarning, "Unreachable drained nodes", node.Name, "Restart them, or run `sensorlog node remove NAME`.")
 	case node.State == NodeDrained:
 		list.add(observation.SeverityNotice, "Drained nodes", node.Name, "Run `sensorlog node remove NAME`, or `sensorlog node activate NAME` to use one again.")
 	case node.State == clustermap.NodeDraining || node.State == clustermap.NodeLeaving:

@@ -59,3 +59,13 @@ func TestMajorityOnOneHostGetsANotice(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainedNodeGetsAWarningWhileItIsDown(t *testing.T) {
+	for isReachable, expected := range map[bool]observation.Severity{true: observation.SeverityNotice, false: observation.SeverityWarning} {
+		var problems problemList
+		problems.addNodeProblems(NodeStatus{Name: "n4", State: NodeDrained, IsReachable: isReachable}, false)
+		if len(problems) != 1 || problems[0].Severity != expected {
+			t.Errorf("reachable %t: the problems are %+v, expected one of severity %v", isReachable, problems, expected)
+		}
+	}
+}

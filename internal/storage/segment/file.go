@@ -43,6 +43,7 @@ type File struct {
 	skipsChecksums    bool // See readUnverifiedFooter.
 	isObject          bool // See OpenObject.
 	objectFault       atomic.Pointer[objectFault]
+	failedObjectRead  atomic.Pointer[objectFault] // Its error is not ErrObjectLost.
 
 	mutex       sync.RWMutex // Held for reading while handle is in use.
 	handle      vfs.File

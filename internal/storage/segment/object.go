@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +74,7 @@ func (h objectHandle) ReadAt(dst []byte, offset int64) (int, error) {
 	return len(dst), nil
 }
 
-// objectFault is a read of the pages [firstPage, endPage) that has failed with ErrObjectLost.
+// objectFault is a read of the pages [firstPage, endPage) that has failed.
 type objectFault struct {
 	firstPage, endPage int64
 	err                error
@@ -87,11 +88,18 @@ func (f *File) ObjectFault() error {
 	return nil
 }
 
+// NeedsObjectProbe reports whether a read of a stub's object has failed for any cause, unless ProbeObject has since succeeded.
+func (f *File) NeedsObjectProbe() bool {
+	return f.objectFault.Load() != nil || f.failedObjectRead.Load() != nil
+}
+
 // readObjectPages returns the verified pages [firstPage, endPage) of a stub's object, with their checksums.
 func (f *File) readObjectPages(ctx context.Context, firstPage, endPage int64) ([]byte, error) {
 	pages, err := f.cache.OpenObject(ctx, f.Listing).readPages(nil, firstPage, endPage)
 	if errors.Is(err, ErrObjectLost) {
 		f.objectFault.Store(&objectFault{firstPage, endPage, err})
+	} else if err != nil && ctx.Err() == nil {
+		f.failedObjectRead.Store(&objectFault{firstPage, endPage, err})
 	}
 	return pages, err
 }
@@ -112,14 +120,15 @@ func (f *File) VerifyObject(ctx context.Context, offset, end int64, onProgress f
 // ProbeObject reads the pages of a stub's object that have failed, or else its last page.
 func (f *File) ProbeObject(ctx context.Context) error {
 	lastPage := (f.Listing.Object.Size - 1) / pageBytes
-	fault := f.objectFault.Load()
+	fault, failedRead := f.objectFault.Load(), f.failedObjectRead.Load()
 	probed := objectFault{firstPage: lastPage, endPage: lastPage + 1}
-	if fault != nil {
-		probed = *fault
+	if failed := cmp.Or(fault, failedRead); failed != nil {
+		probed = *failed
 	}
 	_, err := f.readObjectPages(ctx, probed.firstPage, probed.endPage)
 	if err == nil {
 		f.objectFault.CompareAndSwap(fault, nil)
+		f.failedObjectRead.CompareAndSwap(failedRead, nil)
 	}
 	return err
 }

@@ -14,8 +14,6 @@ import (
 
 const (
 	s3Scheme = "s3://"
-	// readStallTimeout ends an attempt to read that receives nothing. A new request is usually faster than a late one.
-	readStallTimeout = 2 * time.Second
 	// bucketTimeout bounds a removal, and a listing of the objects of one shard.
 	bucketTimeout = time.Minute
 )
@@ -43,7 +41,10 @@ func (e Encryption) parse() (encrypt.ServerSide, error) {
 }
 
 // bucketStore keeps the objects of one bucket.
-type bucketStore struct{ bucket *s3.FS }
+type bucketStore struct {
+	bucket           *s3.FS
+	readStallTimeout time.Duration
+}
 
 // splitBucketURL returns s3://BUCKET, and the key after a slash.
 func splitBucketURL(url string) (bucketURL, path string) {
@@ -58,7 +59,7 @@ func (s bucketStore) Put(ctx context.Context, url string, sizeBytes int64, write
 
 func (s bucketStore) ReadAt(ctx context.Context, url string, dst []byte, offset int64) error {
 	_, path := splitBucketURL(url)
-	return s.bucket.WithContext(ctx).ReadRange(path, dst, offset, readStallTimeout)
+	return s.bucket.WithContext(ctx).ReadRange(path, dst, offset, s.readStallTimeout)
 }
 
 func (s bucketStore) Remove(ctx context.Context, url string) error {

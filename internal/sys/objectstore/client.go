@@ -46,9 +46,15 @@ type connections struct {
 
 	requests, failures, transferredBytes *prometheus.CounterVec
 
-	mutex    sync.Mutex
-	buckets  map[string]*s3.FS
-	breakers map[string]*breaker // By bucket, or fileScheme.
+	mutex      sync.Mutex
+	buckets    map[string]*s3.FS
+	readStates map[string]*readState // By bucket, or fileScheme.
+}
+
+// readState is what the reads of one store have shown.
+type readState struct {
+	breaker breaker
+	timeout readTimeout
 }
 
 // NewClient makes no request, and reads no credentials.
@@ -66,7 +72,7 @@ func NewClient(config Config, budget *memory.Budget, registerer prometheus.Regis
 		requests:         newCounters("sensorlog_object_store_operations_total", "Operations on the object store, without their retries.", "put", "read", "remove", "list"),
 		failures:         newCounters("sensorlog_object_store_failures_total", "Operations on the object store that failed.", "put", "read", "remove", "list"),
 		transferredBytes: newCounters("sensorlog_object_store_bytes_total", "Bytes written to and read from the object store.", "put", "read"),
-		buckets:          map[string]*s3.FS{}, breakers: map[string]*breaker{},
+		buckets:          map[string]*s3.FS{}, readStates: map[string]*readState{},
 	}}
 	client.SetEncryption(Encryption{})
 	return client
@@ -120,20 +126,21 @@ func (c *Client) openStore(url string) (Store, error) {
 		c.mutex.Unlock()
 	}
 	encryption, err := c.encryption.Load().parse()
-	return bucketStore{bucket.WithEncryption(encryption)}, err
+	return bucketStore{bucket.WithEncryption(encryption), c.findReadState(url).timeout.get()}, err
 }
 
-func (c *connections) findBreaker(url string) *breaker {
+func (c *connections) findReadState(url string) *readState {
 	key := fileScheme
 	if !strings.HasPrefix(url, fileScheme) {
 		key, _ = splitBucketURL(url)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.breakers[key] == nil {
-		c.breakers[key] = new(breaker)
+	if c.readStates[key] == nil {
+		// Each probe of a file system that hangs keeps a thread.
+		c.readStates[key] = &readState{breaker: breaker{allowsOverlap: key != fileScheme}}
 	}
-	return c.breakers[key]
+	return c.readStates[key]
 }
 
 // perform runs and counts one operation that transfers sizeBytes.
@@ -164,6 +171,7 @@ func (c *Client) Put(ctx context.Context, url string, sizeBytes int64, write fun
 	defer cancel(nil)
 	watchdog := time.AfterFunc(putStallTimeout, func() { cancel(fmt.Errorf("the object store has accepted nothing for %v", putStallTimeout)) })
 	defer watchdog.Stop()
+	putCtx = s3.WithProgress(putCtx, func() { watchdog.Reset(putStallTimeout) }) // The client buffers a whole part before it sends it.
 	return c.perform(ctx, "put", url, sizeBytes, func(store Store) error {
 		return store.Put(putCtx, url, sizeBytes, func(dst io.Writer) error { return write(watchedWriter{putCtx, dst, watchdog}) })
 	})
@@ -197,19 +205,45 @@ func (w watchedWriter) Write(data []byte) (int, error) {
 
 // ReadAt implements Store.
 func (c *Client) ReadAt(ctx context.Context, url string, dst []byte, offset int64) error {
-	breaker := c.findBreaker(url)
-	admitted, err := breaker.admit()
+	state := c.findReadState(url)
+	successCount, err := state.breaker.admit(ctx, url, func() error { return c.probeObject(url, offset) })
 	if err != nil {
 		c.failures.WithLabelValues("read").Inc()
 		return err
 	}
+	startTime := time.Now()
 	err = c.perform(ctx, "read", url, int64(len(dst)), func(store Store) error { return store.ReadAt(ctx, url, dst, offset) })
-	outage := err
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrPermission) || s3.IsRefusal(err) {
-		outage = nil
+	if isAnswer(err) {
+		state.timeout.recordLatency(time.Since(startTime), false)
+		state.breaker.finish(url, successCount, nil)
+	} else if ctx.Err() == nil {
+		state.breaker.finish(url, successCount, err)
 	}
-	breaker.finish(admitted, outage, ctx.Err() != nil)
 	return err
+}
+
+// isAnswer reports whether the result of a read shows that the store is up.
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrPermission) || s3.IsRefusal(err)
+}
+
+// probeObject reads the byte at offset, and returns nil if the store answers.
+func (c *Client) probeObject(url string, offset int64) error {
+	store, err := c.openStore(url)
+	if err != nil {
+		return err
+	}
+	if bucket, isBucket := store.(bucketStore); isBucket {
+		store = bucketStore{bucket.bucket, maxReadStallTimeout}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxReadStallTimeout)
+	defer cancel()
+	startTime := time.Now()
+	if err := store.ReadAt(ctx, url, make([]byte, 1), offset); !isAnswer(err) {
+		return err
+	}
+	c.findReadState(url).timeout.recordLatency(time.Since(startTime), true)
+	return nil
 }
 
 // Remove implements Store.

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -128,28 +127,33 @@ func TestBucketUploadStatesItsEncryption(t *testing.T) {
 	}
 }
 
-func TestBreakerAdmitsOneReadAtATimeDuringAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var b breaker
-		admit := func(description string, isExpected bool) attempt {
-			t.Helper()
-			admitted, err := b.admit()
-			if (err == nil) != isExpected {
-				t.Fatalf("%s has the error %v", description, err)
-			}
-			return admitted
+// A store that needs longer than minReadStallTimeout for every request is readable.
+func TestBucketReadOutlastsASlowStore(t *testing.T) {
+	client := startBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		select {
+		case <-time.After(minReadStallTimeout + 100*time.Millisecond):
+			http.ServeContent(response, request, "", time.Now(), strings.NewReader("text"))
+		case <-request.Context().Done():
 		}
-		failing, succeeding := admit("a first read", true), admit("a second read", true)
-		b.finish(succeeding, nil, false)
-		b.finish(failing, io.ErrNoProgress, false)
-		b.finish(admit("a read after a failure beside a success", true), context.Canceled, true)
-		b.finish(admit("a read after a cancellation", true), io.ErrNoProgress, false)
-		admit("a read right after a failure", false)
-		time.Sleep(probeInterval)
-		probe := admit("the probe", true)
-		admit("a read beside the probe", false)
-		b.finish(probe, nil, false)
-		admit("a read after the probe's success", true)
-		admit("a concurrent read", true)
 	})
+	actual := make([]byte, 4)
+	if err := client.ReadAt(t.Context(), "s3://bucket/object", actual, 0); err != nil || string(actual) != "text" {
+		t.Errorf("read %q, error %v", actual, err)
+	}
+}
+
+func TestReadTimeoutFollowsTheLatencyOfProbes(t *testing.T) {
+	var timeout readTimeout
+	for _, step := range []struct {
+		latency  time.Duration
+		isProbe  bool
+		expected time.Duration
+	}{
+		{8 * time.Second, false, minReadStallTimeout}, {8 * time.Second, true, 12 * time.Second}, {8 * time.Second, false, 12 * time.Second},
+		{0, false, 6 * time.Second}, {0, false, 3 * time.Second}, {0, false, minReadStallTimeout}, {time.Hour, true, maxReadStallTimeout},
+	} {
+		if timeout.recordLatency(step.latency, step.isProbe); timeout.get() != step.expected {
+			t.Fatalf("after %+v the timeout is %v", step, timeout.get())
+		}
+	}
 }

@@ -17,6 +17,11 @@ import (
 // maxRangeAttempts bounds the consecutive attempts of ReadRange that receive nothing.
 const maxRangeAttempts = 3
 
+// maxRangeStalls bounds those of them that end with errStalled.
+const maxRangeStalls = 2
+
+var errStalled = errors.New("received nothing")
+
 // WithContext returns f with operations that end with ctx, in place of the context of New.
 func (f *FS) WithContext(ctx context.Context) *FS {
 	bound := *f
@@ -44,12 +49,15 @@ func (f *FS) Copy(filePath, sourceURL string) error {
 }
 
 // ReadRange fills dst from an offset of an immutable object, with one request unless that is truncated or receives nothing for
-// stallTimeout. The error matches io.EOF if the object is too short.
+// stallTimeout. After such a stall, one more request gets twice that time.
+// The error matches io.EOF if the object is too short.
 func (f *FS) ReadRange(filePath string, dst []byte, offset int64, stallTimeout time.Duration) error {
-	for attemptCount := 1; ; attemptCount++ {
-		count, err := f.requestRange(filePath, dst, offset, stallTimeout)
+	for attemptCount, stallCount := 1, 0; ; attemptCount++ {
+		count, err := f.requestRange(filePath, dst, offset, stallTimeout<<stallCount)
 		if dst, offset = dst[count:], offset+int64(count); count > 0 {
-			attemptCount = 0
+			attemptCount, stallCount = 0, 0
+		} else if errors.Is(err, errStalled) {
+			stallCount++
 		}
 		response := minio.ToErrorResponse(err)
 		switch {
@@ -57,7 +65,7 @@ func (f *FS) ReadRange(filePath string, dst []byte, offset int64, stallTimeout t
 			return nil
 		case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 			return &fs.PathError{Op: "read", Path: f.FormatURL(filePath), Err: io.EOF}
-		case response.Code != "" || attemptCount == maxRangeAttempts || f.ctx.Err() != nil: // The client has retried an error status.
+		case response.Code != "" || attemptCount == maxRangeAttempts || stallCount == maxRangeStalls || f.ctx.Err() != nil: // The client has retried an error status.
 			return f.wrapError("read", filePath, err)
 		}
 	}
@@ -69,7 +77,7 @@ var errTruncated = errors.New("the response was truncated")
 func (f *FS) requestRange(filePath string, dst []byte, offset int64, stallTimeout time.Duration) (count int, err error) {
 	ctx, cancel := context.WithCancelCause(f.ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("received nothing for %v", stallTimeout)) })
+	watchdog := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("%w for %v", errStalled, stallTimeout)) })
 	defer watchdog.Stop()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(len(dst))-1); err != nil {

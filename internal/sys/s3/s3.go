@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -33,6 +34,7 @@ const (
 	globalHost = "s3.amazonaws.com"
 	// readTimeout bounds one call of ReadAt, and the wait for the next object of a listing.
 	readTimeout = 90 * time.Second
+	dialTimeout = 30 * time.Second
 )
 
 // Config locates a prefix.
@@ -86,6 +88,7 @@ func newFS(ctx context.Context, config Config, keys *credentials.Credentials) (*
 	if err != nil {
 		return nil, err
 	}
+	transport.DialContext = (&net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}).DialContext
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // A query makes many requests at once.
 	unknown := &unknownCounter{transport: responseBuffer{transport}}
 	throttling := &throttlingRetrier{transport: unknown}
@@ -204,8 +207,10 @@ func (f *FS) List(directory string) ([]string, error) {
 
 // Upload stores the sizeBytes that write produces. The object appears only if write returns nil.
 func (f *FS) Upload(ctx context.Context, filePath string, sizeBytes int64, write func(io.Writer) error) error {
+	onProgress := ctx.Value(progressKey{})
 	ctx, cancel := f.BindContext(ctx)
 	defer cancel()
+	ctx = context.WithValue(ctx, progressKey{}, onProgress) // BindContext keeps no values.
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {

@@ -39,7 +39,7 @@ func (r *throttlingRetrier) RoundTrip(request *http.Request) (*http.Response, er
 	for delay := retryDelay; ; delay = min(2*delay, maxThrottlingDelay) {
 		attempt := request.Clone(request.Context())
 		if len(body) > 0 {
-			attempt.Body = io.NopCloser(bytes.NewReader(body))
+			attempt.Body = io.NopCloser(reportProgress(request.Context(), bytes.NewReader(body)))
 		} else if request.Body != nil {
 			attempt.Body = http.NoBody
 		}

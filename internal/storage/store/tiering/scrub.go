@@ -13,14 +13,15 @@ import (
 // scrubInterval is the time between a leader's searches for missing objects. One takes a request per 1,000 objects.
 const scrubInterval = 10 * time.Minute
 
-// chooseScrubJob checks whether a lost object is back. A leader also looks for missing objects, so that they show before a query needs one.
+// chooseScrubJob checks whether a lost or unreadable object is back, and its failure is what the status reports for an outage.
+// A leader also looks for missing objects, so that they show before a query needs one.
 func (w *Worker) chooseScrubJob(current *manifest.Version, request Request) (name string, _ job) {
 	if w.isDelayed(scrubJobName) {
 		return "", nil
 	}
 	var lost []*manifest.Segment
 	for _, stored := range current.Segments {
-		if stored.ObjectFault() != nil {
+		if stored.NeedsObjectProbe() {
 			lost = append(lost, stored)
 		}
 	}
