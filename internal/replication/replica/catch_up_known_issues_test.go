@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -33,10 +34,33 @@ func (m *hostMesh) disconnectNode(node topology.NodeID) {
 	}
 }
 
-// writeSegment commits about sizeBytes to remoteShard, and waits for their flush.
+// encodeRandomString returns a batch with one incompressible reading of turbine t1, which has randomStringBytes.
+func encodeRandomString(timestamp int64) []byte {
+	text := make([]byte, randomStringBytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(timestamp), byte(timestamp >> 8)}).Read(text) // It never fails.
+	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
+	header := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+	return row.AppendNamedRow(header, key, timestamp, row.NamedField{Name: "spectrum", Value: row.StringValue(text)})
+}
+
+const randomStringBytes = 32 << 10
+
+// writeRandomStrings commits sizeBytes to remoteShard. It is far quicker than writeNoise.
+func (m *hostMesh) writeRandomStrings(sizeBytes int) {
+	for range sizeBytes / randomStringBytes {
+		part := m.startCommand(originNode, encodeRandomString(int64(m.appliedCount)))
+		m.runTicks(2)
+		if part.Outcome != Committed {
+			m.t.Fatalf("outcome is %d with reason %q, expected %d", part.Outcome, part.Reason, Committed)
+		}
+	}
+}
+
+// writeSegment commits sizeBytes to remoteShard, and waits for their flush.
 func (m *hostMesh) writeSegment(sizeBytes int) {
-	m.writeNoise(remoteShard, sizeBytes)
-	m.runTicks(int(idleSealTicks + ticksPerSecond))
+	m.writeRandomStrings(sizeBytes)
+	m.nodes[leaderNode].groups.find(remoteShard).core.ProposeSeal()
+	m.runTicks(int(ticksPerSecond))
 }
 
 func checkCatchUpOverLink(t *testing.T, bitsPerSecond int) error {
@@ -54,7 +78,7 @@ func checkCatchUpOverLink(t *testing.T, bitsPerSecond int) error {
 		return nil
 	}}
 	clear(m.heldFrames)
-	m.runTicks(int(10 * ticksPerSecond))
+	m.runTicks(int(5 * ticksPerSecond))
 	if follower.counters.Installs == 0 {
 		return fmt.Errorf("at %d bit/s the follower has requested %d bytes, and installed no segment", bitsPerSecond, sentBytes)
 	}
@@ -74,8 +98,10 @@ func checkReadDuringCatchUp(t *testing.T, hasDeletion bool) error {
 	m.servesCalls = true
 	m.disconnectNode(followerNode)
 	m.requireCommandOutcome(encodeSecondDayBatch("power"), Committed)
-	m.writeSegment(128 << 10)
-	m.writeSegment(128 << 10)
+	for range 2 {
+		m.writeNoise(remoteShard, 128<<10)
+		m.runTicks(int(idleSealTicks + ticksPerSecond))
+	}
 	if hasDeletion {
 		m.requireCommandOutcome(encodeTestDeletion(t, row.AllTime), Committed)
 		m.runTicks(int(idleSealTicks))
@@ -121,7 +147,7 @@ func TestKnownIssueRetainedEntriesExceedTheMemoryLimit(t *testing.T) {
 		options.CatchUp, options.EntryRetentionBytes, options.MemoryBytes = CatchUpEntries, 1<<30, memoryBytes
 	})
 	m.disconnectNode(followerNode)
-	m.writeSegment(memoryBytes)
+	m.writeSegment(4 * memoryBytes)
 	core := m.nodes[leaderNode].groups.find(remoteShard).core
 	var result error
 	if actual := core.BytesAfter(core.Base().Index); actual > memoryBytes {

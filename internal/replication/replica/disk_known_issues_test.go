@@ -29,16 +29,14 @@ func TestKnownIssueLeaderWithStalledFlushesKeepsItsShard(t *testing.T) {
 	m := newHostMesh(t)
 	leader := m.nodes[leaderNode]
 	leader.maintenance.flushCount = leader.options.WorkerCount // Each worker is in a flush that does not return.
-	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
-	field := row.NamedField{Name: "spectrum", Value: row.StringValue(make([]byte, 16<<10))}
-	for timestamp := range 2 * leader.options.MemoryBytes / (16 << 10) {
-		m.startCommand(originNode, row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), key, timestamp, field))
+	for timestamp := range 2 * leader.options.MemoryBytes / randomStringBytes {
+		m.startCommand(originNode, encodeRandomString(timestamp))
 		m.runTicks(1)
 	}
 	if !leader.maintenance.isMemoryFull {
 		t.Fatalf("the leader's memtables have %d bytes, expected over %d", leader.maintenance.usedBytes, leader.options.MemoryBytes)
 	}
-	m.runTicks(int(60 * ticksPerSecond))
+	m.runTicks(int(20 * ticksPerSecond))
 	knownissue.ExpectFailure(t, m.checkCommandCommits(encodeNamedBatch("power")))
 }
 
@@ -108,7 +106,7 @@ func newBurstMesh(t *testing.T) *burstMesh {
 		options.Shared = store.NewShared(store.SharedOptions{Disk: m.allocators[options.Node]})
 	})
 	m.writeSegment(2 * freeBytes)
-	m.writeNoise(remoteShard, freeBytes*3/2)
+	m.writeRandomStrings(freeBytes * 3 / 2)
 	for _, h := range m.nodes[followerNode:] {
 		disk := h.options.FS.(*memfs.FS)
 		disk.SetCapacity(disk.UsedBytes() + freeBytes)
@@ -134,17 +132,17 @@ func (m *burstMesh) runSeconds(count int) {
 func TestKnownIssueDeletionDoesNotFreeADiskThatABurstHasFilled(t *testing.T) {
 	m := newBurstMesh(t)
 	m.requireCommandOutcome(encodeTestDeletion(t, row.AllTime), Committed)
-	m.runSeconds(30)
+	m.runSeconds(15)
 	knownissue.ExpectFailure(t, m.nodes[leaderNode].DiskStatus().WriteFailure)
 }
 
 // A backup waits for FlushOrResign on the leader, which needs space.
 func TestKnownIssueBackupWaitsForAFlushOnFullDisks(t *testing.T) {
 	m := newBurstMesh(t)
-	result := errors.New("no replica has finished the flush for a backup within 10 s")
+	result := errors.New("no replica has finished the flush for a backup within 5 s")
 	for _, h := range m.nodes[followerNode:] {
 		isFlushed, err := h.FlushOrResign(remoteShard)
-		for second := 0; second < 10 && err == nil; second++ {
+		for second := 0; second < 5 && err == nil; second++ {
 			var isDone bool
 			if isDone, err = isFlushed(); isDone {
 				result = nil
