@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,17 +91,18 @@ type Node struct {
 	Tiering   *tiering.Service
 	Backups   *backup.Source
 
-	config    Config
-	disk      *diskspace.Allocator
-	forecast  diskspace.Forecast
-	objects   *objectstore.Client
-	transport *transport.Transport
-	readClock clock.Reader
-	clock     *clock.Clock
-	witness   *wal.FileWitness
-	closers   []io.Closer
-	isStarted atomic.Bool
-	lastProbe atomic.Pointer[leaderProbe]
+	config      Config
+	disk        *diskspace.Allocator
+	forecast    diskspace.Forecast
+	objects     *objectstore.Client
+	transport   *transport.Transport
+	readClock   clock.Reader
+	clock       *clock.Clock
+	diskSeconds int64
+	witness     *wal.FileWitness
+	closers     []io.Closer
+	isStarted   atomic.Bool
+	lastProbe   atomic.Pointer[leaderProbe]
 
 	directoryServer *directory.Server
 }
@@ -151,6 +153,12 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if stored := n.Agent.Map(); stored != nil { // It still has the --host of the previous start.
+		previous := stored.Node(n.Agent.NodeID())
+		n.diskSeconds = loadDiskSeconds(config.DataDirectory, previous == nil || previous.Host != config.Host)
+	} else {
+		n.diskSeconds = math.MaxInt64
 	}
 	n.readClock = clock.Serve(n.transport)
 	n.clock = clock.New(clock.Config{Read: n.readClock, ListNodes: n.listMetadataNodes, GetNodeID: n.Agent.NodeID})
@@ -218,7 +226,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Engine, err = engine.Start(engine.Config{
 		ClusterID: clusterMap.ClusterID, Objects: n.objects, Now: n.clock.Now, GetTimeBounds: n.clock.GetBounds,
 		ReadPlacement: n.Agent.Syncer.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
-		Node: id, Disk: n.disk, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
+		Node: id, Disk: n.disk, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness, DiskSeconds: n.diskSeconds,
 		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.Member.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm, PendingShards: clusterMap.ListPendingShards(),
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id), HasCompleteOmissions: clusterMap.HasCompleteOmissions,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,

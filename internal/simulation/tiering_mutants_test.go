@@ -60,10 +60,10 @@ var tieringMutants = []mutant{
 		{"storage/store/tiering/claims.go", "return !isKnown", "return !isKnown && false"},
 	}},
 	{"list expires by its reader's grace period", "simulation.TestCopyWithShortGracePeriodKeepsTheObjectsOfTheOriginal", false, []substitution{
-		{"storage/store/tiering/names.go", "w.Now().Add(settings.Grace).Unix()", "w.Now().Unix()"},
+		{"storage/store/tiering/names.go", "w.readLatestTime().Add(settings.Grace).Unix()", "w.readLatestTime().Unix()"},
 	}},
 	{"list of other disks expires", "storage/store.TestCopyOnOtherDisksKeepsTheObjectsOfAStoppedOriginal", false, []substitution{
-		{"storage/store/tiering/claims.go", "return len(list.diskIDs) > 0 && ", "return false && "},
+		{"storage/store/tiering/claims.go", "return !slices.ContainsFunc(list.diskIDs, c.isOwnDisk)", "return false"},
 	}},
 	{"substitute serves what differs", "storage/store.TestOldDiskDoesNotApplyADeletionOfAnotherHistory", false, []substitution{
 		{"storage/store/manifest/substitute.go", "return difference.HasSeries(source, field)", "return false"},

@@ -18,4 +18,7 @@ A lookup on disk scans its decoded chunk once more; live batches need no such lo
 **What remains.** Damage in the definitions, the tombstones or the directory of sources, which share the last pages. Blocks do not name their source, so nothing can rebuild the directory; that needs a second copy in the format.
 Definitions and tombstones are in memory while the node runs, but a rewrite from those was not attempted (`TestKnownIssueSoleReplicaRewritesDamagedDefinitions`).
 
+An independent model found by reading that a gap covers future times if the lost batches were from a clock that was ahead. Live batches with an ID get 503 while that time passes, as they did in the damaged file (`TestKnownIssueGapInTheFutureRefusesLiveBatches`).
+Ending the gap at the flush time was rejected. A lost batch and a new one of the same tick differ only in the lost hashes, so a retry would be applied twice.
+
 **Tests.** `TestSoleReplicaRewritesDamagedBatchRecordsAndAppliesNoRetry` and `TestDamagedBatchRecordsAwaitAPeerOrFormat7`.

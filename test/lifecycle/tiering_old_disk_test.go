@@ -71,6 +71,30 @@ func TestCopyOfClusterKeepsTheObjectsOfTheOriginal(t *testing.T) {
 	requireDigests(t, node, expectedDigests)
 }
 
+// requireNoWrongAnswer requires that each read of power either fails, or counts all readings of startTieredCluster.
+func requireNoWrongAnswer(t *testing.T, nodes ...*harness.Node) {
+	t.Helper()
+	const expectedCount = 2 * turbineCount * readingsPerDay
+	// A read of a lost object fails only at its timeout.
+	rawQuery := apiclient.Query{Selector: "power", Parameters: map[string][]string{"timeout": {"1s"}}}
+	countQuery := apiclient.Query{Selector: "power", Parameters: map[string][]string{"timeout": {"1s"}, "step": {"1d"}, "functions": {"count"}}}
+	for _, node := range nodes {
+		if readings, err := client.ReadReadings(node.URL, rawQuery); err == nil && len(readings) != expectedCount {
+			t.Fatalf("%s returns %d readings, expected %d or an error", node.Name, len(readings), expectedCount)
+		}
+		series, err := client.ReadAggregate(node.URL, countQuery)
+		count := 0
+		for _, one := range series {
+			for _, dayCount := range one.Count {
+				count += int(dayCount)
+			}
+		}
+		if err == nil && count != expectedCount {
+			t.Fatalf("%s counts %d readings, expected %d or an error", node.Name, count, expectedCount)
+		}
+	}
+}
+
 func TestForcedRecoveryKeepsDiskOlderThanGracePeriod(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startTieredCluster(t, "1s")
@@ -103,14 +127,17 @@ func TestForcedRecoveryKeepsDiskOlderThanGracePeriod(t *testing.T) {
 		return survivor.CheckReady()
 	})
 	requireWrite(t, cluster, survivor, apiclient.WriteRequest{Body: buildLine("wind", 1, 3)})
+	requireNoWrongAnswer(t, survivor)
 	cluster.StartStoppedNodes()
 	// The survivor's log lacks the deletion, so nothing is rebuilt until the operator repeats it.
 	cluster.WaitUntil("the status names the deletion", func() error {
+		requireNoWrongAnswer(t, survivor)
 		if output, _ := survivor.Run("status"); !strings.Contains(output, "repeat that deletion") {
 			return fmt.Errorf("the status is %s", output)
 		}
 		return nil
 	})
+	requireNoWrongAnswer(t, cluster.Nodes...)
 	deleteFirstReadings()
 	const expectedCount = 2 * turbineCount * (readingsPerDay - 1)
 	requireOutput(t, survivor, "", "status", "--wait", harness.Timeout.String())

@@ -71,9 +71,10 @@ func (t *tieringScheduler) startJob(g *group) {
 	request := tiering.Request{
 		Shard: g.shard, ReplicaCount: len(t.sortedGroups), ForcedIndex: state.forcedIndex,
 		Random: [2]uint64{t.options.Random.Uint64(), t.options.Random.Uint64()},
+		Peers:  g.listPeers(), ListMemberStubs: t.prepareMemberCalls(g),
 	}
 	if g.core.IsReady() && t.options.Format.Allows(topology.Format6) {
-		request.Term, request.Peers, request.ListMemberStubs = g.core.Term(), g.listPeers(), t.prepareMemberCalls(g)
+		request.Term = g.core.Term()
 		request.HasPendingListing = state.proposedTerm == request.Term && state.proposedIndex > g.core.Applied() || g.store.HasUnflushedListing()
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
@@ -112,7 +113,7 @@ func (t *tieringScheduler) prepareMemberCalls(g *group) func(context.Context) (t
 		call = encodeCall(callListStubs, g.shard, 1)
 	}
 	return func(ctx context.Context) (_ tiering.Stubs, isComplete bool) {
-		stubs, answerCount := tiering.Stubs{DurableIndex: math.MaxUint64}, 0
+		stubs, answerCount := tiering.Stubs{DurableIndex: math.MaxUint64, DiskSeconds: math.MaxInt64}, 0
 		ctx, cancel := context.WithTimeout(ctx, firstRepairTimeout)
 		defer cancel()
 		for _, peer := range peers {
@@ -124,11 +125,12 @@ func (t *tieringScheduler) prepareMemberCalls(g *group) func(context.Context) (t
 			for decoder.Len() > 0 {
 				values = append(values, decoder.Uvarint())
 			}
-			if err != nil || !isMember || decoder.Err() != nil || needsDiskID && len(values) == 0 {
+			if err != nil || !isMember || decoder.Err() != nil || needsDiskID && (len(values) < 2 || values[1] > uint64(len(values)-2)) {
 				continue
 			}
 			if needsDiskID {
-				stubs.DiskIDs, values = append(stubs.DiskIDs, values[0]), values[1:]
+				diskSeconds, end := int64(values[0]), 2+values[1]
+				stubs.DiskSeconds, stubs.DiskIDs, values = min(stubs.DiskSeconds, diskSeconds), append(stubs.DiskIDs, values[2:end]...), values[end:]
 			}
 			stubs.DurableIndex, stubs.URLHashes = min(stubs.DurableIndex, durableIndex), append(stubs.URLHashes, values...)
 			answerCount++
@@ -143,6 +145,7 @@ func (g *group) prepareListStubs(needsDiskID bool) Reply {
 		stubs := g.store.ListStubs()
 		reply := binary.AppendUvarint(header, uint64(stubs.DurableIndex))
 		if needsDiskID {
+			reply = wire.AppendUvarints(reply, uint64(stubs.DiskSeconds), uint64(len(stubs.DiskIDs)))
 			reply = wire.AppendUvarints(reply, stubs.DiskIDs...)
 		}
 		return wire.AppendUvarints(reply, stubs.URLHashes...), nil

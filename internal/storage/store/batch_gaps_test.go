@@ -114,6 +114,18 @@ func TestDamagedBatchRecordsAwaitAPeerOrFormat7(t *testing.T) {
 	}
 }
 
+// The batches are from a clock that is ahead, so the node's time reaches their gap only later.
+func TestKnownIssueGapInTheFutureRefusesLiveBatches(t *testing.T) {
+	t.Parallel()
+	test := newBatchDamageTest(t, SharedOptions{Now: func() time.Time { return time.Unix(0, 0) }}, 1)
+	requireNoError(t, test.damageAndMerge(0, 50))
+	var err error
+	for index := 0; index < len(test.keys) && err == nil; index++ {
+		_, _, err = test.Batches().FindOnDisk(row.BatchKey{ID: 1, Content: 1, MaxTimestamp: test.keys[index].MaxTimestamp})
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
 // The last page has the definitions and the directory of sources.
 func TestKnownIssueSoleReplicaRewritesDamagedDefinitions(t *testing.T) {
 	t.Parallel()

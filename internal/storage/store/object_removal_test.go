@@ -1,11 +1,16 @@
 package store
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/objectstore/objectstoretest"
 	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
@@ -118,6 +123,103 @@ func TestUnlistedObjectStaysWhileAListedOneIsMissing(t *testing.T) {
 	if !r.hasObject(replacement) {
 		t.Error("the only copy of the lost object's readings was removed")
 	}
+}
+
+func TestReplacedObjectStaysWhileItsReplacementIsDamaged(t *testing.T) {
+	t.Parallel()
+	r := newTieredReplica(t)
+	replaced := r.writeDays(0, 1, "t1")
+	r.deleteRange("power", 0, segment.Hour)
+	url := r.versions.Current().Segments[0].Listing.ObjectURL()
+	r.objects.Bucket.Set(url, make([]byte, len(r.objects.Bucket.Get(url))))
+	r = r.copyDisk(r.diskID) // No page is cached after a restart.
+	r.requireLostReadings("wind")
+	r.runPastGracePeriod()
+	if !r.hasObject(replaced) {
+		t.Error("the only intact copy of the readings was removed")
+	}
+}
+
+func TestReplacedObjectStaysWhileTheDirectoryOfItsReplacementIsUnreadable(t *testing.T) {
+	t.Parallel()
+	const newLocation = "s3://other/history"
+	r := newTieredReplica(t)
+	replaced := r.writeDays(0, 1, "t1")
+	r.setLocation(newLocation)
+	r.deleteRange("power", 0, segment.Hour)
+	r.objects.Hook = func(_ context.Context, _ objectstoretest.Operation, url string, _ []byte) error {
+		if strings.HasPrefix(url, newLocation) {
+			return errors.New("the bucket does not exist")
+		}
+		return nil
+	}
+	r.runPastGracePeriod()
+	if !r.hasObject(replaced) {
+		t.Fatal("the only readable copy of the readings was removed")
+	}
+	r.objects.Hook = nil
+	r.runPastGracePeriod()
+	if r.hasObject(replaced) {
+		t.Error("the replaced object remains after the outage")
+	}
+}
+
+// The list of the earlier release names no disks, and its name has none of the later ones.
+func TestOnlyTheOriginalRemovesObjectsOfAListWithoutDisks(t *testing.T) {
+	t.Parallel()
+	for _, isCopy := range []bool{false, true} {
+		r := newTieredReplica(t)
+		r.format, r.diskSeconds = new(topology.ClusterFormat), r.now.Unix()
+		r.format.Raise(topology.Format6)
+		r = r.copyDisk(1)
+		replaced := r.writeDays(0, 1, "t1")
+		r.runPastGracePeriod()
+		if r.format = nil; isCopy {
+			r.diskSeconds = r.now.Unix()
+		}
+		r = r.copyDisk(2)
+		r.deleteRange("power", 0, segment.Day)
+		r.runPastGracePeriod()
+		if r.hasObject(replaced) != isCopy {
+			t.Errorf("isCopy = %v, and the store has %v", isCopy, r.objects.Bucket.ListURLs())
+		}
+	}
+}
+
+// No leader publishes between the restarts, so only a follower sees an earlier disk ID beside a later one.
+func TestObjectsAreRemovedAfterARollingRestartWithNewDiskIDs(t *testing.T) {
+	t.Parallel()
+	r := newTieredReplica(t)
+	replaced := r.writeDays(0, 1, "t1")
+	r.peerDiskIDs = []uint64{r.diskID}
+	follower := r.copyDisk(1)
+	request := follower.buildRequest(0)
+	request.Term, request.Peers = 0, []topology.ReplicaID{1}
+	_, _, err := follower.RunTiering(t.Context(), request)
+	requireNoError(t, err)
+
+	r.peerDiskIDs = follower.ListStubs().DiskIDs
+	r = r.copyDisk(2)
+	r.deleteRange("power", 0, segment.Day)
+	r.runPastGracePeriod()
+	if r.hasObject(replaced) {
+		t.Errorf("the replaced object remains in %v", r.objects.Bucket.ListURLs())
+	}
+}
+
+// A sole node under another --host cannot be told from a snapshot of its volume on another machine.
+func TestKnownIssueObjectsStayAfterAllDiskIDsChangeAtOnce(t *testing.T) {
+	t.Parallel()
+	r := newTieredReplica(t)
+	replaced := r.writeDays(0, 1, "t1")
+	r = r.copyDisk(1)
+	r.deleteRange("power", 0, segment.Day)
+	r.runPastGracePeriod()
+	var err error
+	if r.hasObject(replaced) {
+		err = fmt.Errorf("the replaced object %s remains", replaced.URL)
+	}
+	knownissue.ExpectFailure(t, err)
 }
 
 // A clone of whole machines cannot be told from their reboot.

@@ -44,9 +44,10 @@ type SharedOptions struct {
 	HasCompleteOmissions bool
 
 	// ClusterID names the cluster's objects in Objects. Default: no object is read or written.
-	ClusterID string
-	Objects   objectstore.Store
-	DiskID    uint64 // See tiering.Node.
+	ClusterID   string
+	Objects     objectstore.Store
+	DiskID      uint64 // See tiering.Node.
+	DiskSeconds int64  // See tiering.Node.
 	// GetTimeBounds is that of tiering.Node. Default: both bounds are Now.
 	GetTimeBounds func() (earliest, latest time.Time, isKnown bool)
 	// PrefetchesObjects lets readers fetch objects ahead, on goroutines of their own.
@@ -165,6 +166,7 @@ func NewShared(options SharedOptions) *Shared {
 	idleBytes := int(min(maxIdleBytes, options.Memory.LimitBytes(memory.Maintenance)/2))
 	shared.flushWorkspaces.limitBytes, shared.mergeWorkspaces.limitBytes = idleBytes, idleBytes
 	shared.tiering.Store, shared.tiering.ClusterID, shared.tiering.DiskID = options.Objects, options.ClusterID, options.DiskID
+	shared.tiering.DiskSeconds = options.DiskSeconds
 	shared.tiering.GetTimeBounds = options.GetTimeBounds
 	shared.cache.UseObjectStore(options.Objects, options.PrefetchesObjects)
 	shared.recent = dedup.NewRecentTable(options.Now, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)

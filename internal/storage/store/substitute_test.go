@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
+	"github.com/juniper-grid/sensorlog/internal/sys/objectstore/objectstoretest"
 	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
@@ -120,6 +123,59 @@ func TestOldDiskReadsWhatHasNotExpiredInAnotherHistory(t *testing.T) {
 			r.requireReadingCount("power", 2*tieredRowsPerDay)
 		}
 		requireNoError(t, r.getStatusError())
+	}
+}
+
+// Both histories let the first day expire, and the old disk keeps the series of wind.
+func TestOldDiskRebuildsOnlyFromAnObjectWithItsKeptSeries(t *testing.T) {
+	t.Parallel()
+	keepWind := EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{"wind"}})
+	expireReadings := EncodeRetention(segment.Day, segment.NoFloors.Rollups)
+	for name, test := range map[string]struct {
+		otherCommands [][]byte
+		isSpared      bool
+	}{
+		"same settings":        {[][]byte{keepWind, expireReadings}, true},
+		"no selector":          {[][]byte{expireReadings}, false},
+		"later selector":       {[][]byte{expireReadings, keepWind}, false},
+		"higher rollups floor": {[][]byte{keepWind, EncodeRetention(segment.Day, segment.Day)}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			applyCommands := func(r *tieredReplica, commands ...[]byte) {
+				for _, command := range commands {
+					r.applyNext(command)
+					r.runJobs(time.Minute)
+				}
+			}
+			r := newTieredReplica(t)
+			lost := r.writeDays(0, 2, "t1")
+			object, beforeExpiry := r.objects.Bucket.Get(lost.ObjectURL()), r.copyDisk(r.diskID)
+			applyCommands(r, test.otherCommands...)
+			r.runPastGracePeriod()
+
+			// The final rollups are computed before the loss, so that only the kept series can be a conflict.
+			r = beforeExpiry
+			r.objects.Bucket.Set(lost.ObjectURL(), object)
+			r.objects.Hook = func(_ context.Context, operation objectstoretest.Operation, _ string, _ []byte) error {
+				if operation == objectstoretest.OperationPut {
+					return errors.New("the store is read-only")
+				}
+				return nil
+			}
+			applyCommands(r, keepWind, expireReadings)
+			r.objects.Hook = nil
+			r.objects.Bucket.Set(lost.ObjectURL(), nil)
+			r = r.copyDisk(r.diskID)
+			r.runPastGracePeriod()
+			if !test.isSpared {
+				r.requireLostReadings("wind")
+				r.requireStatusError("lacks readings of kept series")
+				r.objects.Bucket.Set(lost.ObjectURL(), object)
+				r.runPastGracePeriod()
+			}
+			requireNoError(t, r.getStatusError())
+			r.requireReadingCount("wind", 2*tieredRowsPerDay)
+		})
 	}
 }
 

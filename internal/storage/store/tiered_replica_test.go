@@ -35,6 +35,8 @@ type tieredReplica struct {
 	// diskID is that of this replica, and peerDiskIDs are those of members that need no object.
 	diskID      uint64
 	peerDiskIDs []uint64
+	diskSeconds int64
+	format      *topology.ClusterFormat
 }
 
 func newTieredReplica(t *testing.T) *tieredReplica {
@@ -47,7 +49,9 @@ func newTieredReplica(t *testing.T) *tieredReplica {
 }
 
 func (r *tieredReplica) openStore() {
-	r.testReplica = openReplica(r.t, r.disk, SharedOptions{ClusterID: tieredClusterID, Objects: r.objects, DiskID: r.diskID, Now: func() time.Time { return *r.now }})
+	r.testReplica = openReplica(r.t, r.disk, SharedOptions{
+		ClusterID: tieredClusterID, Objects: r.objects, DiskID: r.diskID, DiskSeconds: r.diskSeconds, Format: r.format, Now: func() time.Time { return *r.now },
+	})
 	r.setLocation(tieredLocation)
 }
 
@@ -90,7 +94,7 @@ func (r *tieredReplica) buildRequest(forcedIndex topology.LogIndex) tiering.Requ
 	return tiering.Request{
 		Term: r.term, Random: [2]uint64{r.random.Uint64(), r.random.Uint64()}, ForcedIndex: forcedIndex,
 		ListMemberStubs: func(context.Context) (tiering.Stubs, bool) {
-			return tiering.Stubs{DurableIndex: math.MaxUint64, DiskIDs: r.peerDiskIDs}, true
+			return tiering.Stubs{DurableIndex: math.MaxUint64, DiskIDs: r.peerDiskIDs, DiskSeconds: math.MaxInt64}, true
 		},
 	}
 }

@@ -53,6 +53,7 @@ type Config struct {
 	Format                      *topology.ClusterFormat
 	Layout                      sharding.Layout
 	Machine                     uint64
+	DiskSeconds                 int64 // See tiering.Node.
 	Transport                   *transport.Transport
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
 	IsFoundingOver              bool
@@ -125,6 +126,7 @@ func Start(config Config) (*Engine, error) {
 			Memory: config.Memory, Queue: config.Queue, Now: config.Now, GetTimeBounds: config.GetTimeBounds, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
 			MaxOpenFiles: computeMaxOpenFiles(), Disk: config.Disk, HasCompleteOmissions: config.HasCompleteOmissions,
 			ClusterID: config.ClusterID, Objects: config.Objects, DiskID: identifyDisk(config.Machine, config.Directory), PrefetchesObjects: true,
+			DiskSeconds: config.DiskSeconds,
 		}),
 		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}

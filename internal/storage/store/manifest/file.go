@@ -56,6 +56,7 @@ type Rollup struct {
 type CleanupScope struct {
 	TombstoneIndex topology.LogIndex
 	Floors         segment.Floors
+	Keep           string
 }
 
 // computeCoreTimes returns a generous range around the bulk of the segment's bytes. Unlike Times, it is not

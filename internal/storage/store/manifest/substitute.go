@@ -35,6 +35,9 @@ const (
 type Difference struct {
 	*segment.Tombstone
 	Kind DifferenceKind
+	// Keep and Floors are those of the other history in a DifferenceExpiry, which spares the series that they keep.
+	Keep   string
+	Floors segment.Floors
 }
 
 // CanServe reports whether the substitute has the same readings as the lost object in some fields of a source, within times.

@@ -245,7 +245,7 @@ func hasExpiredData(current *manifest.Version, stored *manifest.Segment, floors 
 }
 
 func findCleanupScope(current *manifest.Version, stored *manifest.Segment) manifest.CleanupScope {
-	scope := manifest.CleanupScope{Floors: current.ChoosePurgeFloors()}
+	scope := manifest.CleanupScope{Floors: current.ChoosePurgeFloors(), Keep: current.Keep}
 	for _, tombstone := range current.FindPendingTombstones(stored) {
 		scope.TombstoneIndex = tombstone.Index
 	}

@@ -34,7 +34,11 @@ func (r *Runner) FindConflicts(current *manifest.Version, lost *manifest.Segment
 	if job.keep, err = keep.Decode(current.Keep); err != nil {
 		return nil, scope, err
 	}
-	for _, difference := range differences {
+	otherRules := make([]*keep.Rules, len(differences))
+	for index, difference := range differences {
+		if otherRules[index], err = keep.Decode(difference.Keep); err != nil {
+			return nil, scope, err
+		}
 		conflicts = append(conflicts, manifest.Difference{Tombstone: &segment.Tombstone{Times: segment.NoTime}, Kind: difference.Kind})
 	}
 	var stream segmentStream
@@ -47,30 +51,53 @@ func (r *Runner) FindConflicts(current *manifest.Version, lost *manifest.Segment
 			return nil, scope, err
 		}
 		for index, difference := range differences {
-			stream.addConflict(conflicts[index], difference, segment.Intersect(stream.entries[0].Times, lost.BoundsOf(stream.source)))
+			stream.addConflict(conflicts[index], difference, otherRules[index], segment.Intersect(stream.entries[0].Times, lost.BoundsOf(stream.source)))
 		}
 	}
 }
 
 // addConflict extends conflict by the fields of the current source that have visible readings in difference, within bounds.
-func (s *segmentStream) addConflict(conflict, difference manifest.Difference, bounds row.TimeRange) {
+// otherRules are those of difference.Keep.
+func (s *segmentStream) addConflict(conflict, difference manifest.Difference, otherRules *keep.Rules, bounds row.TimeRange) {
 	times := segment.Intersect(difference.TimesOf(s.source), bounds)
 	if times.Min > times.Max {
 		return
 	}
-	if s.floor = s.job.findSourceFloor(s.source); difference.Kind == manifest.DifferenceExpiry { // The other history has spared the kept series too.
-		s.floor = s.job.floors.Readings
-	}
+	s.floor = s.job.findSourceFloor(s.source)
 	var fields []row.FieldIndex
 	for _, last := range s.fields {
-		if difference.HasSeries(s.source, last.Field) && !s.isFieldHidden(last, times) {
+		if !difference.HasSeries(s.source, last.Field) {
+			continue
+		}
+		changed := segment.TimeSet{times}
+		if difference.Kind == manifest.DifferenceExpiry {
+			changed = s.findMissingTimes(last.Field, times, otherRules, difference.Floors)
+		}
+		changed = slices.DeleteFunc(changed, func(part row.TimeRange) bool { return s.isFieldHidden(last, part) })
+		for _, part := range changed {
+			conflict.Times = segment.Union(conflict.Times, part)
+		}
+		if len(changed) > 0 {
 			fields = append(fields, last.Field)
 		}
 	}
 	if len(fields) > 0 {
 		conflict.Series = conflict.Series.Union(series.Set{}.AddFields(s.source&^segment.ArchiveSource, fields))
-		conflict.Times = segment.Union(conflict.Times, times)
 	}
+}
+
+// findMissingTimes returns the parts of expired in which this history retains a field of the current source, and the other one does not.
+func (s *segmentStream) findMissingTimes(field row.FieldIndex, expired row.TimeRange, otherRules *keep.Rules, otherFloors segment.Floors) segment.TimeSet {
+	j, retained := s.job, segment.TimeSet{segment.From(s.floor)}
+	if s.floor == j.floors.Readings || j.names.Dropped().Contains(s.source, field) {
+		return retained.Clip(expired)
+	}
+	subject := keep.NameSeries(j.names, s.source, field)
+	retained = j.keep.AppendStoredTimes(nil, j.floors, subject).Add(segment.From(j.floors.Readings)).Clip(expired)
+	for _, spared := range otherRules.AppendStoredTimes(nil, otherFloors, subject) {
+		retained = retained.Remove(spared)
+	}
+	return retained
 }
 
 // substituteReader reads the blocks of Rebuild.

@@ -1,6 +1,7 @@
 package tiering
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -17,12 +18,33 @@ func (w *Worker) isOwnDisk(diskID uint64) bool {
 }
 
 func (w *Worker) addOwnDisks(diskIDs []uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.ownDiskIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.ownDiskIDs, diskIDs))))
 }
 
-// isOfOtherDisks reports whether list names disks, and none of ours.
-func (w *Worker) isOfOtherDisks(list *publishedList) bool {
-	return len(list.diskIDs) > 0 && !slices.ContainsFunc(list.diskIDs, w.isOwnDisk)
+// choosePeerDisksJob lets a follower that has just started learn the disks of its group from a peer. If all members restart in turn
+// with new disk IDs, they thus still know those in the last published list.
+func (w *Worker) choosePeerDisksJob(request Request) job {
+	if request.Term != 0 || len(request.Peers) == 0 || len(w.ownDiskIDs) > 0 || !w.allowsFormat7() || w.isWithin(w.peerCallTime, time.Second) {
+		return nil
+	}
+	return func(ctx context.Context) (*segment.Listing, error) {
+		members, _ := request.ListMemberStubs(ctx)
+		w.addOwnDisks(members.DiskIDs)
+		w.peerCallTime = w.Now()
+		return nil, nil
+	}
+}
+
+// isOfOtherDisks reports whether list may be of a group that has none of our disks. A list from before topology.Format7 names none.
+// It is ours if one of ours has published it, or has existed since before its newest upload, which the disks of a later copy have not.
+func (c *collection) isOfOtherDisks(list *publishedList) bool {
+	if len(list.diskIDs) > 0 {
+		return !slices.ContainsFunc(list.diskIDs, c.isOwnDisk)
+	}
+	return len(list.history) > 0 && list.publisherDiskID != c.Node.DiskID && !c.isOwnDisk(list.publisherDiskID) &&
+		!slices.ContainsFunc(list.history, func(listing *segment.Listing) bool { return listing.UploadSeconds >= c.oldestDiskSeconds })
 }
 
 // inheritDisks adds the disks of each list that has one of ours.

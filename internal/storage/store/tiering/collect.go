@@ -38,10 +38,10 @@ const (
 //  4. It was never listed, and is of a later term or of another epoch. Its listing may yet commit.
 //  5. Its uploader's grace period has not passed. That uploader may be of another history, and has yet to publish it.
 //  6. A list of other disks exists, and the object was not uploaded from one of ours. That list may be older than the object.
-//  7. A listed object is missing. Any other may then hold the last copy of its readings.
+//  7. A listed object is missing or damaged, or a directory in use cannot be read. Any other object may then hold the last copy of its readings.
 //
 // A copy of the cluster has the same log as the original, so only the disks tell them apart. Ours are those of the members, and all
-// those in a list that has one of ours. Each leader thus inherits the former members from its predecessor's list.
+// those in a list that has one of ours. Each leader thus inherits the former members from its predecessor's list, and from the other members.
 //
 // An object is identified by its name, which is unique. Several URLs may lead to the same storage.
 //
@@ -63,7 +63,8 @@ type collection struct {
 	// claimedNames are those of the objects that rule 3 keeps. hasListOfOtherDisks enables rule 6.
 	claimedNames        map[string]bool
 	hasListOfOtherDisks bool
-	hasMissingObject    bool
+	hasMissingObject    bool  // Enables rule 7.
+	oldestDiskSeconds   int64 // The least Node.DiskSeconds of the members.
 }
 
 // directoryScan holds the files of one directory, without the list that this replica has published there.
@@ -82,12 +83,16 @@ type Stubs struct {
 	// DurableIndex is the least of the replicas. They fetch no stub whose listing was replaced by then.
 	DurableIndex topology.LogIndex
 	URLHashes    []uint64
-	DiskIDs      []uint64 // See Node.DiskID.
+	// DiskIDs has the Node.DiskID of the replicas, and those that they know as ours. DiskSeconds is their least Node.DiskSeconds.
+	DiskIDs     []uint64
+	DiskSeconds int64
 }
 
 // ListStubs returns the stubs of current, and the one that waits for its install.
 func (w *Worker) ListStubs(current *manifest.Version) Stubs {
-	stubs := Stubs{DurableIndex: current.Durable.Index, DiskIDs: []uint64{w.Node.DiskID}}
+	w.mutex.Lock()
+	stubs := Stubs{DurableIndex: current.Durable.Index, DiskIDs: append([]uint64{w.Node.DiskID}, w.ownDiskIDs...), DiskSeconds: w.Node.DiskSeconds}
+	w.mutex.Unlock()
 	for _, stored := range append(slices.Clip(current.Segments), w.fetched.Load()) {
 		if stored != nil && stored.IsStub() {
 			stubs.URLHashes = append(stubs.URLHashes, xxh3.HashString(stored.Listing.URL))
@@ -128,12 +133,14 @@ func (c *collection) collectDirectories(ctx context.Context) (err error) {
 		c.ordinals[name], hasListedObject[directory] = ordinal, hasListedObject[directory] || c.current.Objects.FindListing(listing.URL) != nil
 	}
 	c.directories = slices.Sorted(maps.Keys(hasListedObject))
+	c.oldestDiskSeconds = c.Node.DiskSeconds
 	if c.allowsFormat7() {
 		if c.tombstones, err = listReflectedTombstones(c.current); err != nil {
 			return err
 		}
 		members, _ := c.listMemberStubs()
 		c.addOwnDisks(append(members.DiskIDs, c.Node.DiskID))
+		c.oldestDiskSeconds = min(c.oldestDiskSeconds, members.DiskSeconds)
 	}
 	var scans []*directoryScan
 	for _, directory := range c.directories {
@@ -145,7 +152,7 @@ func (c *collection) collectDirectories(ctx context.Context) (err error) {
 		}
 	}
 	c.inheritDisks(scans)
-	c.hasMissingObject = c.isAnyObjectMissing(scans)
+	c.hasMissingObject = err != nil || len(listLostStubs(c.current)) > 0 || c.isAnyObjectMissing(scans)
 	c.addClaims(scans)
 	for _, scan := range scans {
 		if failure := c.collectDirectory(ctx, scan); scan.isInUse() {
@@ -183,11 +190,11 @@ func (c *collection) scanDirectory(ctx context.Context, scan *directoryScan) err
 	return nil
 }
 
-// isAnyObjectMissing reports whether one of scans lacks a listed object of its directory.
+// isAnyObjectMissing reports whether one of scans lacks a listed object of its directory, or the fetch of a stub has found one lost.
 func (c *collection) isAnyObjectMissing(scans []*directoryScan) bool {
 	return slices.ContainsFunc(c.current.Objects.Listings, func(listing *segment.Listing) bool {
 		directory, fileName := splitURL(listing.ObjectURL())
-		return slices.ContainsFunc(scans, func(scan *directoryScan) bool {
+		return c.isLost(listing) || slices.ContainsFunc(scans, func(scan *directoryScan) bool {
 			_, isFound := slices.BinarySearch(scan.objectFiles, fileName)
 			return scan.url == directory && !isFound
 		})
@@ -223,7 +230,7 @@ func removeSuffixes(fileName string) string {
 // publishList publishes nothing in a directory that is not in use, so that one that was given up ends empty. In the present one, a list precedes
 // the first upload, so that a copy of the cluster always finds one.
 func (c *collection) publishList(ctx context.Context, scan *directoryScan) (err error) {
-	list := publishedList{history: c.history, diskIDs: c.ownDiskIDs, tombstones: c.tombstones, rollupsFloor: c.current.Floors.Rollups}
+	list := publishedList{history: c.history, diskIDs: c.ownDiskIDs, tombstones: c.tombstones, rollupsFloor: c.current.Floors.Rollups, keep: c.current.Keep}
 	encoded, previous := list.encode(), c.published[scan.url]
 	next := publication{hash: xxh3.Hash128(encoded).Bytes(), time: c.Now(), grace: c.settings.Grace}
 	if previous.hash == next.hash && previous.grace == next.grace && c.isWithin(previous.time, next.grace/publicationsPerGrace) && (previous.fileName != "") == scan.isInUse() {

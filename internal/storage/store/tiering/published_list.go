@@ -27,12 +27,15 @@ const (
 // publishedList is the contents of a published list.
 type publishedList struct {
 	history []*segment.Listing
+	// publisherDiskID is from the file's name.
+	publisherDiskID uint64
 	// The other fields need topology.Format7, and are absent if diskIDs is empty. That holds the Node.DiskID of the publisher's present
 	// and former members, ascending.
 	diskIDs []uint64
 	// tombstones are those that the listed objects may reflect, except for some that end before rollupsFloor.
 	tombstones   []*segment.Tombstone
 	rollupsFloor int64
+	keep         string // See manifest.Version.Keep.
 }
 
 func (l *publishedList) encode() []byte {
@@ -41,7 +44,8 @@ func (l *publishedList) encode() []byte {
 		return encoded
 	}
 	encoded = wire.AppendUvarints(binary.AppendUvarint(encoded, uint64(len(l.diskIDs))), l.diskIDs...)
-	return segment.AppendBytes(binary.AppendVarint(encoded, l.rollupsFloor), segment.EncodeTombstones(l.tombstones))
+	encoded = segment.AppendBytes(binary.AppendVarint(encoded, l.rollupsFloor), []byte(l.keep))
+	return segment.AppendBytes(encoded, segment.EncodeTombstones(l.tombstones))
 }
 
 func decodeList(encoded []byte) (_ *publishedList, err error) {
@@ -53,7 +57,7 @@ func decodeList(encoded []byte) (_ *publishedList, err error) {
 	for range parser.Count() {
 		list.diskIDs = append(list.diskIDs, parser.Uvarint())
 	}
-	list.rollupsFloor = parser.Varint()
+	list.rollupsFloor, list.keep = parser.Varint(), string(parser.Bytes())
 	list.tombstones, err = segment.DecodeTombstones(parser.Bytes())
 	return list, cmp.Or(parser.Finish("list"), err)
 }
@@ -114,5 +118,7 @@ func (w *Worker) readList(ctx context.Context, directory, fileName string) (*pub
 	if err != nil {
 		return nil, fmt.Errorf("published list %s/%s: %w", directory, fileName, err)
 	}
+	name, _ := parseObjectName(fileName) // The callers have checked it.
+	list.publisherDiskID = name.diskID
 	return list, nil
 }

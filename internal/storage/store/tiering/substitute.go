@@ -145,12 +145,16 @@ func (r replacement) listDifferences(ownHistory []*segment.Listing, lost, stub *
 		tombstone := &segment.Tombstone{Times: times, Floor: math.MaxInt64, Series: series.Set{{Last: math.MaxInt64}}}
 		differences = append(differences, manifest.Difference{Tombstone: tombstone, Kind: kind})
 	}
-	if len(r.list.diskIDs) == 0 { // The list has no tombstones.
-		addTimes(manifest.DifferenceExpiry, segment.Before(stub.PurgedFloors.Readings))
+	addExpiry := func(floors segment.Floors, keep string) {
+		addTimes(manifest.DifferenceExpiry, segment.Before(floors.Readings))
+		differences[0].Floors, differences[0].Keep = floors, keep
+	}
+	if len(r.list.diskIDs) == 0 { // The list has no tombstones and no kept series.
+		addExpiry(stub.PurgedFloors, stub.Keep)
 		addTimes(manifest.DifferenceWrite, row.AllTime)
 		return differences
 	}
-	addTimes(manifest.DifferenceExpiry, segment.Before(max(stub.PurgedFloors.Readings, r.list.rollupsFloor)))
+	addExpiry(stub.PurgedFloors.Raise(segment.Floors{Readings: r.list.rollupsFloor, Rollups: r.list.rollupsFloor}), r.list.keep)
 	sharedIndex := max(lost.Last.Index, findSharedIndex(ownHistory, r.list.history))
 	for _, tombstone := range r.list.tombstones {
 		if sharedIndex < tombstone.Index && tombstone.Index <= r.listing.CleanedIndex {
@@ -201,6 +205,8 @@ func (w *Worker) describeConflict(current *manifest.Version, conflict manifest.D
 		return "lacks readings that were deleted there. To rebuild the object, repeat that deletion: " + command
 	case conflict.Kind == manifest.DifferenceWrite:
 		return "may have readings that were written there. To rebuild the object, force a recovery, or give up that range: " + command
+	case conflict.Times.Min < current.ChoosePurgeFloors().Readings:
+		return "lacks readings of kept series that had expired there. Put the object back, or give up those readings: " + command
 	case conflict.Times.Max >= current.Floors.Readings:
 		return "lacks readings that had expired there. To rebuild the object, set the retention period again, or delete them: " + command
 	}

@@ -44,6 +44,8 @@ type Node struct {
 	ClusterID string
 	// DiskID identifies the node's data directory on its machine. A copy of that directory has another one.
 	DiskID uint64
+	// DiskSeconds is the Unix time since which that directory is known to have been on its machine.
+	DiskSeconds int64
 	// GetTimeBounds returns the bounds of the true time that a majority of clocks gives. A grace period starts at latest, and ends by earliest.
 	GetTimeBounds func() (earliest, latest time.Time, isKnown bool)
 	settings      atomic.Pointer[Settings]
@@ -94,7 +96,7 @@ type Worker struct {
 	// reservedIndex ends the local segments that are being uploaded, or whose listing is not durable yet.
 	reservedIndex atomic.Uint64
 
-	mutex    sync.Mutex // Guards failures. It is never held during I/O.
+	mutex    sync.Mutex // Guards failures, and the changes of ownDiskIDs, which ListStubs reads. It is never held during I/O.
 	failures map[string]failure
 
 	// Only Step uses these fields.
@@ -105,6 +107,7 @@ type Worker struct {
 	collectPeers           []topology.ReplicaID
 	published              map[string]publication // By directory.
 	ownDiskIDs             []uint64               // Ascending. See collection.
+	peerCallTime           time.Time              // The end of the last job of choosePeerDisksJob.
 	reportTime             time.Time              // Of the last logged list of another history.
 }
 
@@ -154,6 +157,7 @@ const (
 	rebuildJobName    = "rebuild"
 	substituteJobName = "substitute"
 	conflictJobName   = "conflict"
+	peerDisksJobName  = "peer disks"
 )
 
 func (w *Worker) chooseJob(current *manifest.Version, request Request) (name string, _ job) {
@@ -161,6 +165,9 @@ func (w *Worker) chooseJob(current *manifest.Version, request Request) (name str
 		if missing := current.FindMissingStub(func(listing *segment.Listing) bool { return !w.isDelayed(listing.URL) }); missing != nil {
 			return missing.URL, func(ctx context.Context) (*segment.Listing, error) { return nil, w.fetchStub(ctx, missing) }
 		}
+	}
+	if chosen := w.choosePeerDisksJob(request); chosen != nil {
+		return peerDisksJobName, chosen
 	}
 	if name, chosen := w.chooseSubstituteJob(current, request); chosen != nil {
 		return name, chosen
