@@ -109,7 +109,10 @@ func TestFirstTokenNeedsEveryNode(t *testing.T) {
 	f.KillAll()
 	for _, node := range f.Nodes { // Each enforces from its own disk.
 		node.Start()
-		if node != joined { // A lone node without a replica has no evidence that its disk is current, and accepts no token.
+		if node == joined { // A lone node without a replica has no evidence that its disk is current, and accepts no token.
+			f.waitForStatus(node, "GET /api/v1/cluster", admin, http.StatusOK)
+			f.requireStatus(node, "GET /api/v1/retention", admin, http.StatusServiceUnavailable)
+		} else {
 			f.waitForStatus(node, "GET /api/v1/retention", admin, http.StatusOK)
 		}
 		f.waitForStatus(node, "GET /api/v1/cluster", admin, http.StatusOK)

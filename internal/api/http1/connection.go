@@ -87,7 +87,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		server: server, socket: socket, remoteAddress: socket.RemoteAddr().String(), header: http.Header{},
 		readDeadline: deadline{apply: socket.SetReadDeadline}, writeDeadline: deadline{apply: socket.SetWriteDeadline},
 	}
-	c.baseContext = context.WithValue(server.baseContext, connectionKey{}, c)
+	c.baseContext = context.WithValue(context.WithValue(server.baseContext, http.LocalAddrContextKey, socket.LocalAddr()), connectionKey{}, c)
 	c.reader = bufio.NewReader(socket)
 	c.usage.memory = server.budget.NewReservation(memory.Connections)
 	c.usage.waitStart.Store(time.Now().UnixNano())

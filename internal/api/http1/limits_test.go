@@ -133,3 +133,14 @@ func TestHeaderIsChargedOnlyUntilItsAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestHasTheLocalAddressOfItsConnection(t *testing.T) {
+	addresses := make(chan any, 1)
+	listener, _ := startLimitedServer(t, 1<<20, func(_ http.ResponseWriter, request *http.Request) {
+		addresses <- request.Context().Value(http.LocalAddrContextKey)
+	})
+	socket := sendText(t, listener, plainRequest)
+	if actual, _ := (<-addresses).(net.Addr); actual == nil || actual.String() != socket.RemoteAddr().String() {
+		t.Errorf("the local address is %v, expected %v", actual, socket.RemoteAddr())
+	}
+}

@@ -25,8 +25,6 @@ type accessControl struct {
 	logger *slog.Logger // Receives the audit log.
 	// isLoopback says that the listener accepts local connections only.
 	isLoopback bool
-	// listenAddress is the listener's IP address, which may be unspecified.
-	listenAddress netip.Addr
 	// hostNames holds the lowercase names under which the node is known to be reached.
 	hostNames []string
 }

@@ -40,8 +40,7 @@ type Server struct {
 func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	s := &Server{node: n, failure: make(chan error, 1), access: &accessControl{
 		tokens: n.Tokens, logger: config.Logger, isLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
-		listenAddress: listener.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(),
-		hostNames:     []string{webguard.ExtractHostName(config.HTTPAddress), webguard.ExtractHostName(config.AdvertisedHTTPAddress)},
+		hostNames: []string{webguard.ExtractHostName(config.HTTPAddress), webguard.ExtractHostName(config.AdvertisedHTTPAddress)},
 	}}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.slowWriters = newSlowClients(config.Memory, memory.Writes)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -18,7 +19,7 @@ func (a *accessControl) confirmTokens(request *http.Request, target route) error
 		return nil
 	}
 	isRecovery := slices.Contains(recoveryPatterns, target.pattern)
-	if isRecovery && a.isLocalClient(request) { // Such a client also reaches the peer address, which no token protects.
+	if isRecovery && isLocalClient(request) { // Such a client also reaches the peer address, which no token protects.
 		return nil
 	}
 	err := a.tokens.Confirm(request.Context())
@@ -35,7 +36,7 @@ const recoveryAdvice = "start another node, or send this request from the node's
 func (a *accessControl) refuseUncheckedToken(request *http.Request, target route, cause error) *accessRefusal {
 	message := cause.Error()
 	if token := a.tokens.FindToken(findSecret(request)); token != nil && token.Roles.Grants(roleAdmin) && slices.Contains(recoveryPatterns, target.pattern) {
-		if a.isLocalClient(request) {
+		if isLocalClient(request) {
 			return nil
 		}
 		message += "; " + recoveryAdvice
@@ -44,8 +45,10 @@ func (a *accessControl) refuseUncheckedToken(request *http.Request, target route
 }
 
 // isLocalClient reports whether the request comes from the node's own machine, and not through a proxy.
-func (a *accessControl) isLocalClient(request *http.Request) bool {
+func isLocalClient(request *http.Request) bool {
 	isForwarded := slices.ContainsFunc([]string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"}, func(name string) bool { return request.Header[name] != nil })
 	client, err := netip.ParseAddrPort(request.RemoteAddr)
-	return !isForwarded && err == nil && (client.Addr().IsLoopback() || client.Addr().Unmap() == a.listenAddress)
+	// The listener's address may be a wildcard, so only the connection has the address that the client has dialed.
+	local, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return !isForwarded && err == nil && (client.Addr().IsLoopback() || client.Addr().Unmap() == local.AddrPort().Addr().Unmap())
 }

@@ -102,21 +102,25 @@ func (c *scopedCopy) fetchRevocations(ctx context.Context) error {
 }
 
 func (c *scopedCopy) mergeRevocations(list revocationList) {
+	isChanged := false
 	for _, id := range list.RevokedIDs {
-		c.mergeState(newRevocation(id))
+		isChanged = c.mergeState(newRevocation(id)) || isChanged
 	}
 	for id, expiry := range list.Expiries {
 		if entry := c.findEntry(id); entry != nil {
 			state := entry.scopedState
 			state.ExpiresAt = expiry
-			c.mergeState(state)
+			isChanged = c.mergeState(state) || isChanged
 		}
+	}
+	if isChanged {
+		c.invalidateCursor()
 	}
 }
 
 func (c *scopedCopy) handleRevocations(_ context.Context, callerCursor logCursor) (revocationList, error) {
 	cursor := *c.cursor.Load()
-	list := revocationList{Expiries: map[string]time.Time{}, IsCurrent: cursor != logCursor{} && (c.isCurrent.Load() || hasRecoveredReplica(c.local))}
+	list := revocationList{Expiries: map[string]time.Time{}, IsCurrent: cursor.Position > 0 && (c.isCurrent.Load() || hasRecoveredReplica(c.local))}
 	if cursor == callerCursor {
 		return list, nil
 	}

@@ -166,8 +166,8 @@ func (s *TokenStore) rotateScoped(ctx context.Context, id string, overlap time.D
 }
 
 func (s *TokenStore) revokeScoped(ctx context.Context, id string) (unconfirmedNodes []string, err error) {
-	_, entry, err := s.findScopedTarget(ctx, id)
-	if err == nil && !entry.IsRevoked {
+	_, _, err = s.findScopedTarget(ctx, id)
+	if err == nil { // A revocation in the table may have come from a peer, so it does not prove one in the log.
 		err = s.commitScopedStates(ctx, []scopedState{newRevocation(id)})
 	}
 	if err != nil {

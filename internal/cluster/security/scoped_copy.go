@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -43,7 +44,7 @@ type scopedCopy struct {
 	log     stateLog
 	loadMap func() *clustermap.Map
 
-	// cursor is the last record that the table includes.
+	// cursor is the last record that the table includes. If the table has states from elsewhere, invalidateCursor has replaced it.
 	cursor atomic.Pointer[logCursor]
 	// syncSemaphore serializes reads of the log, and guards finishedSync, which is the value of startedSyncCount in the last that succeeded.
 	syncSemaphore    chan struct{}
@@ -167,11 +168,18 @@ func (c *scopedCopy) synchronize(ctx context.Context) error {
 	return nil
 }
 
+// invalidateCursor must follow a change of the table that has not come from the log. The new cursor equals no record and no
+// peer's cursor, also after a restart. So the next synchronize runs restoreLog, and handleRevocations returns the whole list.
+func (c *scopedCopy) invalidateCursor() {
+	c.cursor.Store(&logCursor{Position: c.cursor.Load().Position, Nonce: rand.Uint64()})
+}
+
 // readLog merges the records after cursor into table, and advances cursor. It changes neither until it has
 // read the last page, because a token in an earlier page may be revoked in a later one.
 func (c *scopedCopy) readLog(ctx context.Context, table *scopedTable, cursor *atomic.Pointer[logCursor]) (isCursorLost bool, err error) {
 	var unmerged scopedTable
-	page := logPage{Next: *cursor.Load(), HasMore: true}
+	startCursor := cursor.Load()
+	page := logPage{Next: *startCursor, HasMore: true}
 	for page.HasMore {
 		if page, err = c.log.readPage(ctx, page.Next); err != nil || page.IsCursorLost {
 			return err == nil, err
@@ -183,13 +191,14 @@ func (c *scopedCopy) readLog(ctx context.Context, table *scopedTable, cursor *at
 	for _, entry := range unmerged.listEntries() {
 		table.mergeState(entry.scopedState)
 	}
-	cursor.Store(&page.Next)
+	cursor.CompareAndSwap(startCursor, &page.Next) // An invalidation during the read stays.
 	return false, nil
 }
 
 // restoreLog appends the states that the log has lost, and reads those that the table lacks.
 // So a forced recovery loses no token and no revocation that a surviving node has.
 func (c *scopedCopy) restoreLog(ctx context.Context) error {
+	lostCursor := c.cursor.Load()
 	var logged scopedTable
 	var cursor atomic.Pointer[logCursor]
 	cursor.Store(&logCursor{})
@@ -218,7 +227,7 @@ func (c *scopedCopy) restoreLog(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	c.cursor.Store(cursor.Load())
+	c.cursor.CompareAndSwap(lostCursor, cursor.Load())
 	return nil
 }
 
@@ -245,8 +254,11 @@ func (c *scopedCopy) handleSave(ctx context.Context, state scopedState) (struct{
 	if c.loadMap() == nil {
 		return struct{}{}, rpc.ErrStarting
 	}
-	c.mergeState(state)
+	isChanged := c.mergeState(state)
 	syncErr := c.synchronize(ctx)
+	if isChanged && syncErr != nil {
+		c.invalidateCursor()
+	}
 	return struct{}{}, errors.Join(syncErr, c.saveFile())
 }
 

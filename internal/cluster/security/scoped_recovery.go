@@ -51,6 +51,11 @@ func (c *scopedCopy) handleRestore(ctx context.Context, epoch uint32) (struct{},
 	return struct{}{}, c.synchronize(ctx)
 }
 
+// mustRestoreLog reports whether node is expected to return with its tokens. A drained node is, although it has no replica.
+func mustRestoreLog(node clustermap.Node) bool {
+	return !node.Dead && node.State != clustermap.NodeLeaving
+}
+
 // restoreFromAllNodes reports whether every node of current that is expected to return has restored the log.
 // restoredEpochs holds the last epoch in which each node has, and is updated.
 func (c *scopedCopy) restoreFromAllNodes(ctx context.Context, current *clustermap.Map, restoredEpochs map[topology.NodeID]uint32) (isComplete bool) {
@@ -63,7 +68,7 @@ func (c *scopedCopy) restoreFromAllNodes(ctx context.Context, current *clusterma
 	for index, node := range pending {
 		if failures[index] == nil {
 			restoredEpochs[node.ID] = current.Epoch()
-		} else if !node.IsLost(true) {
+		} else if mustRestoreLog(node) {
 			isComplete = false
 		}
 	}

@@ -33,7 +33,7 @@ func (l *fakeLog) appendStates(_ context.Context, states []scopedState) error {
 
 func (l *fakeLog) readPage(_ context.Context, cursor logCursor) (logPage, error) {
 	switch count := int64(len(l.records)); {
-	case cursor.Position > count || cursor.Position > 0 && l.records[cursor.Position-1].Nonce != cursor.Nonce:
+	case cursor.Position > count || cursor.Position == 0 && cursor.Nonce != 0 || cursor.Position > 0 && l.records[cursor.Position-1].Nonce != cursor.Nonce:
 		return logPage{IsCursorLost: true}, nil
 	case cursor.Position == count:
 		return logPage{Next: cursor}, nil
@@ -162,5 +162,69 @@ func TestScopedTokenWithoutARecordMakesTokensRequired(t *testing.T) {
 	store.scoped.mergeState(newTestState("a", time.Time{}))
 	if !store.IsRequired() {
 		t.Error("IsRequired is false, expected true")
+	}
+}
+
+// interceptedLog calls beforeRead at the start of each readPage.
+type interceptedLog struct {
+	*fakeLog
+	beforeRead func() error
+}
+
+func (l *interceptedLog) readPage(ctx context.Context, cursor logCursor) (logPage, error) {
+	if err := l.beforeRead(); err != nil {
+		return logPage{}, err
+	}
+	return l.fakeLog.readPage(ctx, cursor)
+}
+
+func TestRevocationFromAPeerReachesTheLogAndOtherPeers(t *testing.T) {
+	list := revocationList{RevokedIDs: []string{"a"}}
+	for name, learnRevocation := range map[string]func(*scopedCopy, *interceptedLog){
+		"list": func(node *scopedCopy, _ *interceptedLog) { node.mergeRevocations(list) },
+		"list during a read": func(node *scopedCopy, log *interceptedLog) {
+			log.beforeRead = func() error { node.mergeRevocations(list); return nil }
+			_ = node.synchronize(t.Context())
+		},
+		"save without the log": func(node *scopedCopy, log *interceptedLog) {
+			log.beforeRead = func() error { return errNotLeader }
+			_, _ = node.handleSave(t.Context(), newRevocation("a"))
+		},
+	} {
+		current, disk := &clustermap.Map{FormatVersion: topology.Format6}, memfs.New()
+		log := &interceptedLog{&fakeLog{}, func() error { return nil }}
+		node := newTestCopy(t, log, disk, current)
+		if err := errors.Join(log.appendStates(t.Context(), []scopedState{newTestState("a", time.Time{})}), node.synchronize(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		peerCursor := *node.cursor.Load()
+		learnRevocation(node, log)
+		if served, _ := node.handleRevocations(t.Context(), peerCursor); !slices.Equal(served.RevokedIDs, list.RevokedIDs) {
+			t.Errorf("%s: a peer that has read the same records gets %v, expected %v", name, served.RevokedIDs, list.RevokedIDs)
+		}
+		saveErr := node.saveFile()
+		restarted, joined := newTestCopy(t, log.fakeLog, disk, current), newTestCopy(t, log.fakeLog, memfs.New(), current)
+		if err := errors.Join(saveErr, restarted.synchronize(t.Context()), joined.synchronize(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		if !joined.findEntry("a").IsRevoked {
+			t.Errorf("%s: the token is valid on a new node, expected it to be revoked", name)
+		}
+	}
+}
+
+func TestOnlyDeadAndRemovedNodesNeedNotRestoreTheLog(t *testing.T) {
+	for _, test := range []struct {
+		node     clustermap.Node
+		expected bool
+	}{
+		{clustermap.Node{State: clustermap.NodeActive}, true},
+		{clustermap.Node{State: clustermap.NodeDraining}, true},
+		{clustermap.Node{State: clustermap.NodeDraining, Dead: true}, false},
+		{clustermap.Node{State: clustermap.NodeLeaving}, false},
+	} {
+		if actual := mustRestoreLog(test.node); actual != test.expected {
+			t.Errorf("mustRestoreLog(%+v) = %t, expected %t", test.node, actual, test.expected)
+		}
 	}
 }
