@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata/metadatatest"
 	"github.com/juniper-grid/sensorlog/internal/cluster/placement"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
+	"github.com/juniper-grid/sensorlog/internal/replication/transport/transporttest"
 )
 
 func TestFormationSurvivesPowerLossAtRandomTimes(t *testing.T) {
@@ -210,5 +211,27 @@ func TestEmptiedSeedsAwaitTheOtherMembers(t *testing.T) {
 				t.Errorf("the seeds are in cluster %s, expected the existing one: %t", actual, test.isSameCluster)
 			}
 		})
+	}
+}
+
+// The seeds of the former cluster advertised addresses that --seeds does not list, and at which nothing answers.
+func TestEmptiedSeedsDoNotAwaitTheirFormerAddresses(t *testing.T) {
+	machines := metadatatest.NewMachines(t, 2)
+	formerNodes := []clustermap.Node{machines[0].Config.Self, machines[1].Config.Self}
+	formerNodes[0].PeerAddress = transporttest.ChooseAddress()
+	recorder := machines[1]
+	recorder.Config.Cluster.MemberRecordPath = filepath.Join(t.TempDir(), "members")
+	recorder.Open()
+	if err := recorder.Agent.Member.Adopt(placement.BuildFirstMap("former", formerNodes, 1, "turbine")); err != nil {
+		t.Fatal(err)
+	}
+	recorder.Stop()
+	recorder.Wipe()
+	if _, err := os.Stat(recorder.Config.Cluster.MemberRecordPath); err != nil {
+		t.Fatal(err)
+	}
+	metadatatest.StartAll(machines)
+	if actual := metadatatest.RequireOneCluster(t, machines); actual == "former" {
+		t.Errorf("the seeds are in cluster %s, expected a new one", actual)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,8 +22,10 @@ import (
 // a first start, and only this record shows that nodes other than the seeds may still have the cluster's data.
 type memberRecord struct {
 	ClusterID string `json:"cluster_id"`
-	// Addresses are the peer addresses of the other members that are not seeds.
+	// Addresses are the peer addresses of the other members that are not seeds, as far as the text of the addresses tells.
 	Addresses []string `json:"addresses"`
+	// Names has the node name of each address. Only its name identifies a seed that --seeds lists under another address.
+	Names map[string]string `json:"names,omitempty"`
 }
 
 // loadMemberRecord makes a node without an identity await the members of its former cluster, and keeps the record current from then on.
@@ -38,13 +41,14 @@ func (m *Member) loadMemberRecord() error {
 	}
 	var saved *memberRecord
 	m.cache.Subscribe(func(current *clustermap.Map) {
-		record := memberRecord{ClusterID: current.ClusterID}
+		record := memberRecord{ClusterID: current.ClusterID, Names: map[string]string{}}
 		for _, node := range current.Nodes {
 			if _, isSeed := slices.BinarySearch(m.local.Seeds, node.PeerAddress); !isSeed && node.Name != m.local.Self.Name {
 				record.Addresses = append(record.Addresses, node.PeerAddress)
+				record.Names[node.PeerAddress] = node.Name
 			}
 		}
-		if saved != nil && slices.Equal(saved.Addresses, record.Addresses) {
+		if saved != nil && maps.Equal(saved.Names, record.Names) {
 			return
 		}
 		if err := writeMemberRecord(path, record); err != nil {
@@ -98,6 +102,7 @@ func writeMemberRecord(path string, record memberRecord) error {
 // pollFormerMembers asks the nodes of the former cluster whether they still belong to it, once a coordinator tries to create a new one.
 // It returns when all have answered, or ctx has ended.
 func (m *Member) pollFormerMembers(ctx context.Context) {
+	unidentifiedSeeds := slices.Clone(m.local.Seeds)
 	for rpc.Sleep(ctx, minFormationInterval) {
 		m.mutex.Lock()
 		addresses, isPolled := slices.Clone(m.awaited.Addresses), m.pollCount > 0
@@ -108,6 +113,7 @@ func (m *Member) pollFormerMembers(ctx context.Context) {
 		if !isPolled {
 			continue
 		}
+		unidentifiedSeeds = m.excludeSeedsFromAwaited(ctx, unidentifiedSeeds)
 		rpc.ForEachConcurrently(addresses, func(_ int, address string) {
 			reply, err := mapsync.HandshakeProcedure.CallAddress(ctx, m.local.Endpoint, address, rpc.CallTimeout, mapsync.HandshakeRequest{IsPoll: true})
 			if err != nil {
@@ -122,6 +128,22 @@ func (m *Member) pollFormerMembers(ctx context.Context) {
 		})
 		rpc.Sleep(ctx, 10*minFormationInterval)
 	}
+}
+
+// excludeSeedsFromAwaited stops awaiting each member whose name one of seeds has, because the coordinator polls that node itself.
+// It returns the seeds that have not answered.
+func (m *Member) excludeSeedsFromAwaited(ctx context.Context, seeds []string) (unanswered []string) {
+	rpc.ForEachConcurrently(seeds, func(_ int, seed string) {
+		reply, err := mapsync.HandshakeProcedure.CallAddress(ctx, m.local.Endpoint, seed, rpc.CallTimeout, mapsync.HandshakeRequest{IsPoll: true})
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if err != nil || reply.Node.Name == "" {
+			unanswered = append(unanswered, seed)
+			return
+		}
+		m.awaited.Addresses = slices.DeleteFunc(m.awaited.Addresses, func(address string) bool { return m.awaited.Names[address] == reply.Node.Name })
+	})
+	return unanswered
 }
 
 // describeAwaitedMembersLocked returns the value of mapsync.HandshakeReply.CreationRefusal.
