@@ -1041,6 +1041,7 @@ components:
               disk_failure: {type: string, description: "Why the node cannot write: its disk is full, failed or stalled. Absent on a working disk."}
               merge_failure: {type: string, description: Why the node cannot merge segments.}
               clock_skew_seconds: {type: integer, description: "How far the node's clock is ahead of the cluster's time; negative if it is behind. Absent within a minute."}
+              set_aside_count: {type: integer, description: Former replicas in replicas/set-aside. Absent if there are none.}
               seconds_until_full: {type: integer, description: "Time until the disk refuses writes, at the rate of the last hour. Absent beyond a year, and for 5 minutes after a start."}
               tiered_bytes: {type: integer, description: Size of the objects of the shards that the node leads.}
               tiering_backlog_bytes: {type: integer, description: Size of the node's segments that are old enough for the object store.}

@@ -10,7 +10,7 @@ All end in `lifecycle.removeDirectory`, which moves a directory with a `SAVED-LO
 | Caller | Proof | Without it |
 |---|---|---|
 | The controller drops an orphan (`taskStep.dropOrphans`, `server.handleDrop`) | A linearizable read shows a settled membership without it, and the node's map has the same group version. Its log ends in the group's epoch, so consensus has put its committed entries on a majority. Beside a sole voter, that voter has first read all its files | **Was deleted; now set aside** |
-| The same, after a forced recovery | Its fence showed a log that is a prefix of the kept one, and neither had lost data | **Was deleted; now set aside** |
+| The same, after a forced recovery | Its fence showed that the kept log has all its acknowledged entries, and the survivor had lost no data. If the replica had, it also has [no quarantine and no later rollups](bugs/set-aside-replicas-block-their-replacements.md) | **Was deleted; now set aside** |
 | The same, for the target of a canceled move | This process created it in the group's present epoch, so it has only copies | Set aside if its log ends in another epoch |
 | A forced recovery drops the replica of an earlier attempt (`emptyOrphan`) | Its log is empty. It passes `handleDrop` too | |
 | A recovering replica finds a successor on its node (`lifecycle.tick`) | None: the successor's disk is gone, and the peers' may be too | **Was deleted; now set aside** |

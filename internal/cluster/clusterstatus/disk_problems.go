@@ -20,6 +20,8 @@ const (
 
 	diskReserveRemedy = "The remaining space is reserved for `sensorlog delete` and `sensorlog retention set`. Run one of them, enlarge the disks, or add nodes."
 
+	setAsideRemedy = "They take disk space. Move the directories under replicas/set-aside to another disk, or delete them if the writes that were given up are not needed."
+
 	downloadSpaceRemedy = "Move any replicas/shards/*/quarantine in its data directory to another disk, free other space, delete data, or run `sensorlog node remove NAME`."
 )
 
@@ -28,6 +30,19 @@ func (list *problemList) addDiskProblems(node NodeStatus) {
 		list.add(observation.SeverityWarning, fmt.Sprintf("Nodes whose disk is full, failed or stalled (%s)", node.DiskFailure), node.Name, diskRemedy)
 	} else if node.MergeFailure != "" {
 		list.add(observation.SeverityWarning, fmt.Sprintf("Nodes that cannot merge segments (%s)", node.MergeFailure), node.Name, diskRemedy)
+	}
+}
+
+// addSetAsideReplicas names the nodes with set-aside replicas while their space may be needed.
+func (list *problemList) addSetAsideReplicas(s Status) {
+	isSpaceNeeded := slices.ContainsFunc(s.ListGroups(), func(shard ShardStatus) bool {
+		return shard.IsAtDiskReserve || shard.MoveWait != nil || len(shard.Replicas) < min(len(s.Nodes), clustermap.ReplicationFactor) ||
+			slices.ContainsFunc(shard.Replicas, func(replica ReplicaStatus) bool { return replica.LacksDownloadSpace })
+	})
+	for _, node := range s.Nodes {
+		if node.SetAsideCount > 0 && (isSpaceNeeded || node.DiskFailure != "" || node.MergeFailure != "") {
+			list.add(observation.SeverityNotice, "Nodes with former replicas in replicas/set-aside", node.Name, setAsideRemedy)
+		}
 	}
 }
 

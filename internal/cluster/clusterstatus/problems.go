@@ -135,6 +135,7 @@ func (s Status) FindProblems() []Problem {
 		problems.addClockProblem(node)
 	}
 	problems.addBlockingDisks(s)
+	problems.addSetAsideReplicas(s)
 	problems.addControllerFailure(s)
 	problems.addWaitingRecoveries(s)
 	zones, hosts := map[string]string{}, map[string]string{}

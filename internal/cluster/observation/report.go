@@ -51,6 +51,8 @@ type NodeReport struct {
 type StorageReport struct {
 	// SecondsUntilFull is that of diskspace.Forecast.
 	SecondsUntilFull int64 `json:"seconds_until_full,omitempty"`
+	// SetAsideCount is the number of directories in replicas/set-aside.
+	SetAsideCount int `json:"set_aside_count,omitempty"`
 	// TieredBytes counts the objects of the shards that the node leads, and TieringBacklogBytes its segments that are old enough to move.
 	TieredBytes         int64 `json:"tiered_bytes,omitempty"`
 	TieringBacklogBytes int64 `json:"tiering_backlog_bytes,omitempty"`

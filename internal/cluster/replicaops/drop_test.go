@@ -38,3 +38,32 @@ func TestOnlyAProvenPrefixOfTheKeptLogIsRedundant(t *testing.T) {
 		}
 	}
 }
+
+func TestOldDiskIsRedundantThroughTheKeptLog(t *testing.T) {
+	keptTerm := consensus.NewEpochTerm(1, 1000) + 3
+	fence := Request{Term: consensus.NewEpochTerm(4, 1), KeptLogEnd: consensus.Position{Index: 9, Term: keptTerm}, KeptCommitIndex: 7}
+	for name, test := range map[string]struct {
+		lastIndex   topology.LogIndex
+		lastTerm    topology.Term
+		hasDiverged bool
+		expected    topology.LogIndex
+	}{
+		"same leader":                {8, keptTerm, false, 8},
+		"earlier leader":             {7, keptTerm - 1, false, 7},
+		"beyond the commit index":    {8, keptTerm - 1, false, 0},
+		"later leader":               {7, keptTerm + 1, false, 0},
+		"earlier epoch":              {7, 3, false, 0},
+		"other recovery of an epoch": {7, consensus.NewEpochTerm(1, 1), false, 0},
+		"diverged":                   {7, keptTerm - 1, true, 0},
+	} {
+		var record redundancyRecord
+		status := replica.Status{ID: 1, LastIndex: test.lastIndex, LastTerm: test.lastTerm, HasLostData: true, HasDiverged: test.hasDiverged}
+		record.recordFence(status, fence)
+		if actual := record.findRedundantIndex(status, 4); actual != test.expected {
+			t.Errorf("%s: findRedundantIndex = %d, expected %d", name, actual, test.expected)
+		}
+		if actual := record.findRedundantIndex(status, 5); actual != 0 {
+			t.Errorf("%s: findRedundantIndex = %d after another recovery, expected 0", name, actual)
+		}
+	}
+}

@@ -72,13 +72,17 @@ func (s *server) fenceOtherReplicas(ctx context.Context, group *clustermap.Group
 	fenceCtx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
 	var keptLogEnd consensus.Position
+	var keptCommitIndex topology.LogIndex
 	if status, _ := s.local.FindReplicaStatus(group.Shard); !status.IsDamaged && !status.HasLostData {
 		keptLogEnd = consensus.Position{Index: status.LastIndex, Term: status.LastTerm}
+		keptCommitIndex = status.CommitIndex
 	}
 	replies := make([]Reply, len(others))
 	failures := make([]error, len(others))
 	rpc.ForEachConcurrently(others, func(index int, id topology.ReplicaID) {
-		replies[index], failures[index] = s.replicas.Send(fenceCtx, id.Node(), group, Request{Operation: Fence, Replica: id, Term: request.Term, KeptLogEnd: keptLogEnd})
+		replies[index], failures[index] = s.replicas.Send(fenceCtx, id.Node(), group, Request{
+			Operation: Fence, Replica: id, Term: request.Term, KeptLogEnd: keptLogEnd, KeptCommitIndex: keptCommitIndex,
+		})
 	})
 	if err := errors.Join(failures...); err != nil {
 		return rpc.Refusef("the shard was not changed, because another replica could not be stopped (%v); repeat the command", err)

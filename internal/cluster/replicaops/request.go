@@ -54,6 +54,8 @@ type Request struct {
 	NewestLogEnd    consensus.Position   `json:"newest_log_end,omitzero"`
 	// KeptLogEnd, in a fence, ends the log with which Term starts. It is zero if the survivor is damaged or has lost data.
 	KeptLogEnd consensus.Position `json:"kept_log_end,omitzero"`
+	// KeptCommitIndex is the commit index of that log.
+	KeptCommitIndex topology.LogIndex `json:"kept_commit_index,omitempty"`
 }
 
 // Reply holds the results of all operations. Each operation sets only its own.

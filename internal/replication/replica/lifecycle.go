@@ -231,7 +231,7 @@ func (c *lifecycle) tick() {
 		}
 		// The successor's data is gone with its disk, and the peers may have lost theirs too.
 		if !slices.Contains(c.savingGroups, g) && c.now >= c.createRetryTick {
-			c.setAsideGroup(g, func(err error) { c.replaceGroup(g, successor, err) })
+			c.setAsideGroup(g, 0, func(err error) { c.replaceGroup(g, successor, err) })
 		}
 	}
 	c.droppedGroups = slices.DeleteFunc(c.droppedGroups, func(g *group) bool {

@@ -27,18 +27,19 @@ const (
 )
 
 // SetAsideReplica makes a later drop of replica id keep its files and its log, once the Condition holds. It does nothing if id is not here.
-func (h *Host) SetAsideReplica(shard topology.ShardID, id topology.ReplicaID) Condition {
+// The entries through redundantIndex exist elsewhere, so a replica with no later data and no quarantine is not kept.
+func (h *Host) SetAsideReplica(shard topology.ShardID, id topology.ReplicaID, redundantIndex topology.LogIndex) Condition {
 	g := h.groups.find(shard)
 	isDone := g == nil || g.core.ID() != id
 	var failure error
 	if !isDone {
-		h.lifecycle.setAsideGroup(g, func(err error) { isDone, failure = err == nil, err })
+		h.lifecycle.setAsideGroup(g, redundantIndex, func(err error) { isDone, failure = err == nil, err })
 	}
 	return func() (bool, error) { return isDone, failure }
 }
 
 // setAsideGroup saves the log of g in the background, and then calls done.
-func (c *lifecycle) setAsideGroup(g *group, done func(error)) {
+func (c *lifecycle) setAsideGroup(g *group, redundantIndex topology.LogIndex, done func(error)) {
 	if slices.Contains(c.savingGroups, g) {
 		done(fmt.Errorf("replica %v of shard %d is still being set aside", g.core.ID(), g.shard))
 		return
@@ -50,7 +51,7 @@ func (c *lifecycle) setAsideGroup(g *group, done func(error)) {
 	}
 	encoded := encodeSavedLog(state)
 	directory := c.groupDirectory(g.shard, g.core.ID())
-	hasData := g.core.LastIndex() > 0 || g.store.HasRollupsAfter(0)
+	hasData := g.core.LastIndex() > redundantIndex || g.store.HasRollupsAfter(redundantIndex)
 	c.savingGroups = append(c.savingGroups, g)
 	var err error
 	c.runGroupJob(g, func() { err = c.saveLog(directory, encoded, hasData) }, func() {

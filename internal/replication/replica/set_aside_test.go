@@ -11,6 +11,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
@@ -56,7 +57,7 @@ func TestSetAsideReplicaKeepsItsWholeLogAfterAnyCrash(t *testing.T) {
 		crashed = append(crashed, disk.Crash(random))
 		return nil
 	})
-	isSaved := h.SetAsideReplica(0, g.core.ID())
+	isSaved := h.SetAsideReplica(0, g.core.ID(), 0)
 	pair.runTicks(1)
 	if isDone, err := isSaved(); !isDone || h.DropReplica(0, g.core.ID()) != nil {
 		t.Fatalf("the replica was not set aside and dropped: %v", err)
@@ -82,7 +83,7 @@ func TestReplicaIsNotSetAsideWithoutItsLog(t *testing.T) {
 		}
 		return nil
 	})
-	isSaved := h.SetAsideReplica(0, h.groups.find(0).core.ID())
+	isSaved := h.SetAsideReplica(0, h.groups.find(0).core.ID(), 0)
 	pair.runTicks(1)
 	if isDone, err := isSaved(); isDone || !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("the condition holds: %t, with error %v; expected ENOSPC", isDone, err)
@@ -94,7 +95,7 @@ func TestEmptyReplicaIsDeleted(t *testing.T) {
 	pair := openDisk(t, disk)
 	h := pair.hosts[2]
 	id := h.groups.find(0).core.ID()
-	h.SetAsideReplica(0, id)
+	h.SetAsideReplica(0, id, 0)
 	pair.runTicks(1)
 	if err := h.DropReplica(0, id); err != nil {
 		t.Fatal(err)
@@ -164,5 +165,30 @@ func TestFenceOutlastsARestartBeforeItsSync(t *testing.T) {
 				t.Errorf("the status is %+v, expected a poll without a loss of data", status)
 			}
 		})
+	}
+}
+
+func TestReplicaWithARedundantLogIsSetAsideOnlyForOtherData(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterEntryCount         topology.LogIndex
+		hasQuarantine, expected bool
+	}{"no other data": {0, false, false}, "later entry": {1, false, true}, "quarantine": {0, true, true}} {
+		pair := newHostPair(t)
+		h := pair.hosts[2]
+		g, disk := h.groups.find(0), h.options.FS
+		if test.hasQuarantine {
+			if err := disk.MkdirAll("/data/shards/0-0/" + manifest.QuarantineName); err != nil {
+				t.Fatal(err)
+			}
+		}
+		isSaved := h.SetAsideReplica(0, g.core.ID(), g.core.LastIndex()-test.laterEntryCount)
+		pair.runTicks(1)
+		if isDone, err := isSaved(); !isDone || h.DropReplica(0, g.core.ID()) != nil {
+			t.Fatalf("%s: the replica was not dropped: %v", name, err)
+		}
+		pair.runTicks(3 * HeartbeatTicks)
+		if _, err := disk.List(setAsidePath); (err == nil) != test.expected {
+			t.Errorf("%s: listing %s gave error %v, expected it to exist: %t", name, setAsidePath, err, test.expected)
+		}
 	}
 }

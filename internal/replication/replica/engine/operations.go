@@ -143,9 +143,9 @@ func (e *Engine) DropReplica(ctx context.Context, shard topology.ShardID, id top
 	})
 }
 
-// SetAsideReplica returns once a drop of replica id would keep its files and its log.
-func (e *Engine) SetAsideReplica(ctx context.Context, shard topology.ShardID, id topology.ReplicaID) error {
-	return e.perform(ctx, func() (replica.Condition, error) { return e.host.SetAsideReplica(shard, id), nil })
+// SetAsideReplica returns once a drop of replica id would keep its files and its log, unless it has only the entries through redundantIndex.
+func (e *Engine) SetAsideReplica(ctx context.Context, shard topology.ShardID, id topology.ReplicaID, redundantIndex topology.LogIndex) error {
+	return e.perform(ctx, func() (replica.Condition, error) { return e.host.SetAsideReplica(shard, id, redundantIndex), nil })
 }
 
 // Vouch ends the replica's recovery on the operator's word that its disk is current.
