@@ -21,7 +21,6 @@ var answerMutants = []mutant{
 	}},
 	{"answer takes another inverter's sensor for a silent one", equivalenceTest, false, []substitution{
 		{"query/aggregate/sensors.go", "if own.Fields != nil {", `if own.Fields != nil && len(row.FindLabel(j.catalog.SourceKey(source), "inverter")) == 0 {`},
-		{"query/aggregate/sensors.go", "if distance > leastDistance ||", "if candidate.Source == source || distance > leastDistance ||"},
 	}},
 	{"answer has the arithmetic mean of a direction", equivalenceTest, false, []substitution{
 		{"query/aggregate/means.go", "m.isDirection && m.open.Count > 1", "false"},

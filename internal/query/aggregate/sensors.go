@@ -47,7 +47,7 @@ func (j *Joiner) HasSensor(source row.SourceID, index int) (bool, error) {
 		own, err := j.findOwnField(source, sensors[index])
 		return own.Fields != nil, err
 	}
-	closest, err := j.listClosest(source, sensors[index])
+	closest, _, err := j.listClosest(source, sensors[index])
 	return len(closest) > 0, err
 }
 
@@ -68,15 +68,18 @@ func (j *Joiner) findOwnField(source row.SourceID, sensor Sensor) (catalog.Selec
 
 // listClosest returns those series of the turbine of source that sensor names, and that are closest to source.
 // It consults only the catalog, so neither the range nor retention can make a more distant series take their place.
-func (j *Joiner) listClosest(source row.SourceID, sensor Sensor) (closest []catalog.Selection, err error) {
+// alternatives are the more distant series to which the sensor may have moved; see checkSensorUnmoved.
+func (j *Joiner) listClosest(source row.SourceID, sensor Sensor) (closest, alternatives []catalog.Selection, err error) {
 	own, err := j.findOwnField(source, sensor)
+	leastDistance := distanceOtherBucket
 	if own.Fields != nil {
-		return []catalog.Selection{own}, nil
+		closest, leastDistance = []catalog.Selection{own}, distanceSameSource
 	}
 	key := j.catalog.SourceKey(source)
 	turbine := row.FindLabel(key, j.aggregation.ShardKey)
-	if err != nil || len(turbine) == 0 { // Without a turbine, only its own fields are certain to be on its shard.
-		return nil, err
+	// Without a turbine, only its own fields are certain to be on its shard. The fields of an event are those of its row.
+	if err != nil || len(turbine) == 0 || own.Fields != nil && j.aggregation.EndField != "" {
+		return closest, nil, err
 	}
 	matchers := []*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchEqual, row.FieldLabel, sensor.Name), labels.MustNewMatcher(labels.MatchEqual, j.aggregation.ShardKey, string(turbine)),
@@ -86,17 +89,24 @@ func (j *Joiner) listClosest(source row.SourceID, sensor Sensor) (closest []cata
 	}
 	var candidates []catalog.Selection
 	err = j.catalog.SelectWithBudget(j.aggregation.Scope.Restrict([][]*labels.Matcher{matchers}), j.meter.ChargeWork, func(selection catalog.Selection) bool {
-		candidates = append(candidates, catalog.Selection{Source: selection.Source, Fields: slices.Clone(selection.Fields)})
+		if selection.Source != source {
+			candidates = append(candidates, catalog.Selection{Source: selection.Source, Fields: slices.Clone(selection.Fields)})
+		}
 		return true
 	})
 	later, laterErr := j.snapshot.FindLaterSeries() // After the search, so that it covers every definition that the search saw.
 	if err = cmp.Or(err, laterErr); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	leastDistance := distanceOtherBucket
 	for _, candidate := range candidates {
-		distance := j.measureDistance(key, j.catalog.SourceKey(candidate.Source), sensor)
-		if distance > leastDistance || later.Contains(candidate.Source, candidate.Fields[0]) {
+		if later.Contains(candidate.Source, candidate.Fields[0]) {
+			continue
+		}
+		distance, hasConflict := j.measureDistance(key, j.catalog.SourceKey(candidate.Source), sensor)
+		if !hasConflict {
+			alternatives = append(alternatives, candidate)
+		}
+		if distance > leastDistance {
 			continue
 		}
 		if distance < leastDistance {
@@ -104,43 +114,49 @@ func (j *Joiner) listClosest(source row.SourceID, sensor Sensor) (closest []cata
 		}
 		closest = append(closest, candidate)
 	}
-	return closest, j.meter.ChargeWork(BucketCost * len(candidates))
+	if leastDistance != distanceSameSource {
+		alternatives = slices.DeleteFunc(alternatives, func(candidate catalog.Selection) bool {
+			return slices.ContainsFunc(closest, func(other catalog.Selection) bool { return other.Source == candidate.Source })
+		})
+	}
+	return closest, alternatives, j.meter.ChargeWork(BucketCost * len(candidates))
 }
 
 // The distances between two sources with one value of the shard key.
 const (
-	distanceSameTags = iota // They agree in the tags that both have.
+	distanceSameSource = iota
+	distanceSameTags   // They agree in the tags that both have.
 	distanceSameBucket
 	distanceOtherBucket
 	distanceUnrelated // Neither provides the other's sensors.
 )
 
-func (j *Joiner) measureDistance(key, otherKey []byte, sensor Sensor) int {
+// measureDistance also reports whether a tag that both sources have differs.
+func (j *Joiner) measureDistance(key, otherKey []byte, sensor Sensor) (distance int, hasConflict bool) {
 	isEqual := func(name string) bool { return bytes.Equal(row.FindLabel(key, name), row.FindLabel(otherKey, name)) }
-	hasConflict := false
 	for name, text, rest, ok := row.CutLabel(key); ok; name, text, rest, ok = row.CutLabel(rest) {
 		if other := row.FindLabel(otherKey, string(name)); len(other) > 0 && !bytes.Equal(text, other) && string(name) != row.MeasurementLabel {
 			if string(name) == j.aggregation.FarmKey {
-				return distanceUnrelated
+				return distanceUnrelated, true
 			}
-			hasConflict = true
+			hasConflict = hasConflict || string(name) != row.BucketLabel
 		}
 	}
 	switch {
-	case hasConflict && j.aggregation.EndField != "" && len(sensor.Labels) == 0 && isEqual(row.MeasurementLabel):
-		return distanceUnrelated // The rows of another code in the same log describe other events.
+	case (hasConflict || !isEqual(row.BucketLabel)) && j.aggregation.EndField != "" && len(sensor.Labels) == 0 && isEqual(row.MeasurementLabel):
+		return distanceUnrelated, true // The rows of another code in the same log describe other events.
 	case !isEqual(row.BucketLabel):
-		return distanceOtherBucket
+		return distanceOtherBucket, hasConflict
 	case hasConflict:
-		return distanceSameBucket
+		return distanceSameBucket, true
 	}
-	return distanceSameTags
+	return distanceSameTags, false
 }
 
 // findSeries returns the series that sensor names for the selected series within times, or one without fields.
 // Equally close series may succeed each other, as after a change of a tag. It refuses to choose if two have data for times.
 func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange, usesRollups bool) (found catalog.Selection, err error) {
-	closest, err := j.listClosest(j.selected.Source, sensor)
+	closest, alternatives, err := j.listClosest(j.selected.Source, sensor)
 	for index := 0; index < len(closest) && err == nil && !usesRollups; index++ {
 		err = j.checkRetained(closest[index], times, int64(j.aggregation.MaxGap))
 	}
@@ -148,7 +164,7 @@ func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange, usesRollups bool
 		return found, err
 	}
 	if len(closest) == 1 {
-		return closest[0], nil
+		return closest[0], j.checkSensorUnmoved(closest[0], alternatives, times)
 	}
 	if isNeeded, err := j.hasData(j.selected, times); err != nil || !isNeeded {
 		return found, err
@@ -158,13 +174,20 @@ func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange, usesRollups bool
 		case err != nil:
 			return found, err
 		case hasData && found.Fields != nil:
-			return found, fmt.Errorf("%w: the sensor of where or bin_by is ambiguous: it may be %s or %s; add a label that tells them apart",
-				ErrInvalid, formatSeries(j.catalog, found), formatSeries(j.catalog, candidate))
+			return found, j.newAmbiguityError(found, candidate)
 		case hasData:
 			found = candidate
 		}
 	}
-	return found, nil
+	if found.Fields == nil {
+		found = closest[0]
+	}
+	return found, j.checkSensorUnmoved(found, alternatives, times)
+}
+
+func (j *Joiner) newAmbiguityError(first, second catalog.Selection) error {
+	return fmt.Errorf("%w: the sensor of where or bin_by is ambiguous: it may be %s or %s; add a label that tells them apart",
+		ErrInvalid, formatSeries(j.catalog, first), formatSeries(j.catalog, second))
 }
 
 func (j *Joiner) hasReading(selection catalog.Selection, times row.TimeRange) (isFound bool, err error) {
