@@ -17,7 +17,7 @@ import (
 const (
 	// A deletion of at most maxUnclippedBuckets lists all of them. A longer one lists those in which its shard has held data.
 	maxUnclippedBuckets = 400
-	// maxDeletedBuckets is the number of buckets of one series above which a deletion is sent as such.
+	// maxDeletedBuckets is the number of buckets of one series above which a change is sent as a deletion, which makes the subscriber read its range again.
 	maxDeletedBuckets = 200_000
 	// maxBucketsPerEvent bounds a record.
 	maxBucketsPerEvent = 4096
@@ -149,7 +149,8 @@ func (r *bucketReporter) listWrittenBuckets(event *changepage.Event) error {
 	}
 	listed := previous
 	for index, timestamp := range event.Timestamps {
-		times := r.findDependentTimes(row.TimeRange{Min: timestamp, Max: timestamp}, aggregate.IsEventEnd(timestamp, event.Values[index]))
+		isEvent := r.isEventLog || aggregate.IsEventEnd(timestamp, event.Values[index])
+		times := r.findDependentTimes(row.TimeRange{Min: timestamp, Max: timestamp}, isEvent)
 		if listed.Contains(times.Min) && times.Max <= listed.Max {
 			continue
 		}
@@ -158,6 +159,12 @@ func (r *bucketReporter) listWrittenBuckets(event *changepage.Event) error {
 			listed, unlisted = segment.NoTime, [2]row.TimeRange{times, segment.NoTime}
 		}
 		for _, part := range unlisted {
+			if isEvent && r.exceedsBucketCount(part, maxDeletedBuckets) {
+				r.output.SetSource(event.Key)
+				r.output.AppendDeletion(string(event.Name), part, part)
+				listed = segment.Union(listed, part)
+				continue
+			}
 			covered, err := r.listBuckets(event, part)
 			if err != nil {
 				return err

@@ -58,6 +58,23 @@ func TestFeedListsTheBucketsOfAnEventUntilNow(t *testing.T) {
 	withEndField.requireListedEvents(t, service, listDays("end")...)
 }
 
+func TestFeedSendsARangeForAnEventWithTooManyBuckets(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	subscriber := newFeedCopy(t, query.CursorNow, "end")
+	subscriber.Bucketing = aggregate.Bucketing{Step: int64(time.Hour)}
+	subscriber.requireEvents(t, cluster.Services[0])
+	for _, start := range []int64{feedDay, 2 * feedDay} {
+		cluster.Write(querytest.MakeKey("turbine", "t1"), start, row.NamedField{Name: "end", Value: row.StringValue([]byte("2020-01-01T00:00:00Z"))})
+	}
+	for _, timestamp := range []int64{feedDay, time.Now().UnixNano()} { // The deletion must cover both.
+		subscriber.readings[feedReading{"t1/end", timestamp}] = "outdated"
+	}
+	err := subscriber.readFeed(t.Context(), cluster.Services[0], math.MaxInt)
+	if err != nil || !slices.Equal(subscriber.log, []string{"deletion of t1/end"}) || len(subscriber.readings) > 0 {
+		t.Fatalf("got %d events with error %v, expected one deletion that covers %v", len(subscriber.log), err, subscriber.readings)
+	}
+}
+
 func TestFeedReportsAPurgedDeletionAfterAnInterruptedAnswer(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
 	writeFeedValue(cluster, "t1", "power", 1000*feedDay, 1)
