@@ -50,6 +50,38 @@ func TestOtherSensorIsResolvedByFarmAndTurbine(t *testing.T) {
 	})
 }
 
+func TestSensorThatHasMovedToAnotherSourceIsRefused(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	const start = historyStart
+	for hour := int64(-48); hour < 48; hour++ {
+		seconds := start + 3600*hour
+		writeLine(cluster, "scada,turbine=t1", seconds, "power", 1)
+		writeLine(cluster, "plc,turbine=t1", seconds, "stray", 0, "paused", 1)
+		for name, isInScada := range map[string]bool{"earlier": hour < -30, "midday": hour < 12, "late": hour < 23, "returned": hour >= 12} {
+			writeLine(cluster, map[bool]string{true: "scada", false: "plc"}[isInScada]+",turbine=t1", seconds, name, 0)
+		}
+		if hour < 0 || hour >= 12 {
+			writeLine(cluster, "scada,turbine=t1", seconds, "paused", 0)
+		}
+	}
+	writeLine(cluster, "scada,turbine=t1", start+3600, "stray", 0)
+	const call = "aggregate?match[]=power&functions=sum&"
+	cases := []sensorCase{
+		{call + `where=earlier{_measurement="plc"} == 0`, "sum", figures{"t1": 24}, ""},
+		{call + "where=paused == 0", "sum", figures{"t1": 12}, ""},
+		{call + "where=midday == 0&max_gap=30d", "sum", nil, "ambiguous"},
+	}
+	var rollupCases []sensorCase
+	for _, name := range []string{"earlier", "midday", "late", "returned", "stray"} {
+		cases = append(cases, sensorCase{call + "where=" + name + " == 0", "sum", nil, "ambiguous"})
+		rollupCases = append(rollupCases, sensorCase{call + "step=10m&bin_width=1&bin_by=" + name, "sum", nil, "ambiguous"})
+	}
+	requireSensorCases(t, cluster, start, append(cases, rollupCases...))
+	cluster.Compact()
+	cluster.ApplyEverywhere(store.EncodeRetention(historyFloors.Readings, historyFloors.Rollups))
+	requireSensorCases(t, cluster, start, rollupCases)
+}
+
 func TestEventsAreUnitedByFarmAndTurbine(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 4})
 	const start = historyStart
@@ -104,7 +136,11 @@ func TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired(t *testing.T) {
 	node := newAPINode(t, newHistoryCluster(t, 0, true, "power"), cachedRetention{floors: historyFloors, hasKeep: true})
 	for statement, isRefused := range map[string]bool{
 		"power FROM scada WHERE status = 0": true, "power FROM scada WHERE status = 0 OR turbine = 't1'": true,
-		"wind_speed FROM scada WHERE status = 0": false, "power FROM scada WHERE power > 0 AND turbine = 't1'": false,
+		"power FROM scada WHERE status = 0 ORDER BY time DESC LIMIT 1": false, "power FROM scada WHERE status = 0 LIMIT 1": true,
+		"power FROM scada WHERE status = 0 ORDER BY time DESC LIMIT 99999": true, "power FROM scada WHERE status = 7 ORDER BY time DESC LIMIT 1": true,
+		"power FROM scada WHERE status = 0 AND farm = 'north' GROUP BY turbine ORDER BY time DESC LIMIT 2": false,
+		"power FROM scada WHERE status = 0 GROUP BY farm ORDER BY time DESC LIMIT 1":                       true,
+		"wind_speed FROM scada WHERE status = 0":                                                           false, "power FROM scada WHERE power > 0 AND turbine = 't1'": false,
 	} {
 		if refusal := node.fetchAnswer("/query?q=SELECT "+statement, new(any)); strings.Contains(refusal, "only rollups") != isRefused {
 			t.Errorf("SELECT %s has the refusal %q, expected one: %v", statement, refusal, isRefused)

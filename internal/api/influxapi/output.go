@@ -84,10 +84,7 @@ func (s *selection) writeGroups(sink resultSink) error {
 	case s.subqueries == nil && s.condition == nil && s.filters == nil && s.orderMask != 0 && s.statement.Limit == 1 && s.statement.Offset == 0:
 		return scan.readLatest(s.times)
 	}
-	if err := s.checkConditionRetained(); err != nil {
-		return err
-	}
-	return scan.readRange(s.times)
+	return scan.readFiltered()
 }
 
 // writeFrame takes the frames of each group in order.

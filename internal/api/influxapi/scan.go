@@ -88,27 +88,57 @@ func (s *selection) isRetained(calls []*aggregateCall, times row.TimeRange) (boo
 	return err == nil, err
 }
 
-// checkConditionRetained refuses a read of kept readings if a field of its condition has expired at their time.
+// readFiltered is readRange, but refuses to read kept readings if a field of the condition has expired at their time.
 // Without kept series, whole rows expire, and a read returns the others.
-func (s *selection) checkConditionRetained() error {
+func (r *rowScan) readFiltered() error {
+	if !r.retention.HasKeptSeries() {
+		return r.readRange(r.times)
+	}
 	var fields []string
-	for _, name := range s.conditionNames {
-		if _, isField := s.fieldSlots[name.Val]; isField {
+	for _, name := range r.conditionNames {
+		if _, isField := r.fieldSlots[name.Val]; isField {
 			fields = append(fields, name.Val)
 		}
 	}
-	if !s.retention.HasKeptSeries() {
-		return nil
-	}
-	refusal := s.checkRetained(fields, s.times)
-	if !errors.Is(refusal, query.ErrInvalid) {
+	refusal := r.checkRetained(fields, r.times)
+	if refusal == nil {
+		return r.readRange(r.times)
+	} else if !errors.Is(refusal, query.ErrInvalid) {
 		return refusal
 	}
-	selectors, err := s.selectFields(s.listFields())
+	selectors, err := r.selectFields(r.fields)
 	if err != nil {
 		return err
 	}
-	return s.detachSession().visitLatest(selectors, s.loadFloors().ClipArchived(s.times), func(*query.Series, []int64, *codec.Column) error { return refusal })
+	// A group needs its kept readings unless it reaches LIMIT with later rows.
+	archived, incompleteGroups := r.loadFloors().ClipArchived(r.times), map[*group]bool{}
+	err = r.detachSession().visitLatest(selectors, archived, func(series *query.Series, _ []int64, _ *codec.Column) error {
+		if !r.isLimited || r.orderMask == 0 || archived.Max >= r.times.Max {
+			return refusal
+		}
+		owner, err := r.findGroup(series.Key)
+		if r.includesGroup(owner) {
+			incompleteGroups[owner] = true
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	} else if len(incompleteGroups) == 0 {
+		return r.readRange(r.times)
+	}
+	consume := r.consume
+	r.consume = func(owner *group, input *frame) error {
+		err := consume(owner, input)
+		if errors.Is(err, errGroupComplete) {
+			delete(incompleteGroups, owner)
+		}
+		return err
+	}
+	if err := r.readRange(row.TimeRange{Min: archived.Max + 1, Max: r.times.Max}); err != nil || len(incompleteGroups) == 0 {
+		return err
+	}
+	return refusal
 }
 
 // readRetained is readRange, but fails where retention has left only rollups.
