@@ -2,6 +2,7 @@
 
 import { fetchJSON } from "./api.js";
 import { formatSelector, parseDuration, sortSeries } from "./format.js";
+import { fetchLastBefore } from "./readings.js";
 
 /** @import {Reading} from "./readings.js" */
 
@@ -14,6 +15,9 @@ const SAMPLE_MILLISECONDS = 3_600_000;
 /** Intervals within this fraction of each other count as equal. */
 const MAX_JITTER = 0.05;
 const MIN_EVEN_INTERVALS = 5;
+/** This many readings have MIN_EVEN_INTERVALS beside an outage and a staleness marker. */
+const MIN_READING_COUNT = MIN_EVEN_INTERVALS + 3;
+const MAX_EARLIER_WINDOWS = 2;
 
 /** Returns up to SAMPLE_SIZE readings, evenly spaced in the order of their labels. @param {Reading[]} readings */
 export function selectSample(readings) {
@@ -27,15 +31,37 @@ function computeMedian(numbers) {
 }
 
 /**
- * Returns the index in AUTOMATIC_GAPS for one series, from the hour up to its last reading. A periodic sensor repeats its value or has
+ * Returns the readings of the hour up to a series' last one. If those are too few, as after an outage or for a slow sensor,
+ * it returns the last MIN_READING_COUNT that it finds.
+ * @param {Reading} lastReading @param {AbortSignal} signal
+ */
+async function fetchRecentReadings({ labels, timestamp }, signal) {
+  const match = formatSelector({ _bucket: "", ...labels });
+  /** @param {number} first @param {number} last @returns {Promise<{timestamps: number[], values: unknown[]}>} */
+  const fetchWindow = async (first, last) => {
+    const [start, end] = [first, last + 1].map((time) => new Date(time).toISOString());
+    return (await fetchJSON("readings", { "match[]": match, start, end, precision: "ms" }, signal)).series[0] ?? { timestamps: [], values: [] };
+  };
+  let start = timestamp - SAMPLE_MILLISECONDS;
+  let { timestamps, values } = await fetchWindow(start, timestamp);
+  for (let windowCount = 0; windowCount < MAX_EARLIER_WINDOWS && timestamps.length < MIN_READING_COUNT; windowCount++) {
+    const [previous] = await fetchLastBefore(match, start, signal);
+    if (!previous) break;
+    start = previous.timestamp - MIN_READING_COUNT * SAMPLE_MILLISECONDS;
+    const earlier = await fetchWindow(start, previous.timestamp);
+    timestamps = earlier.timestamps.concat(timestamps).slice(-MIN_READING_COUNT);
+    values = earlier.values.concat(values).slice(-MIN_READING_COUNT);
+  }
+  return { timestamps, values };
+}
+
+/**
+ * Returns the index in AUTOMATIC_GAPS for one series, from its recent readings. A periodic sensor repeats its value or has
  * evenly spaced readings, and one that is sent on change does neither. One repetition does not count, since a restart may cause it.
  * @param {Reading} lastReading @param {AbortSignal} signal
  */
-async function classifySeries({ labels, timestamp }, signal) {
-  const [start, end] = [timestamp - SAMPLE_MILLISECONDS, timestamp + 1].map((time) => new Date(time).toISOString());
-  /** @type {{series: {timestamps: number[], values: unknown[]}[]}} */
-  const { series } = await fetchJSON("readings", { "match[]": formatSelector({ _bucket: "", ...labels }), start, end, precision: "ms" }, signal);
-  const { timestamps = [], values = [] } = series[0] ?? {};
+async function classifySeries(lastReading, signal) {
+  const { timestamps, values } = await fetchRecentReadings(lastReading, signal);
   const intervals = timestamps.slice(1).map((time, index) => time - timestamps[index]);
   const medianInterval = computeMedian(intervals);
   const repetitionCount = values.filter((value, index) => value === values[index + 1]).length;
