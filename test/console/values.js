@@ -203,10 +203,13 @@ async function checkIncompleteBuckets() {
   assert.deepEqual([...new Set(await readMeans())], [200]);
   await showChart('load{farm="a"}', base - 900_000, base + 900_000);
   assert.equal(await readLegend(0.4975), "100 (100 to 100) so far");
-  // Once the other farm counts as silent, the points are shown without it.
-  await page.clock.setFixedTime(base + 20_000);
-  await showState({ view: "overview", sensor: "load", silent: "2s" });
+  // Once the other farm counts as silent, the points are shown without it. Its last reading, at base - 4 s, holds for exactly 10 s.
+  await callAPI("/write?precision=ms", Array.from({ length: 10 }, (_, second) => `m,farm=a,turbine=a1 load=100 ${base + 1000 * second}`).join("\n"));
+  await page.clock.setFixedTime(base + 30_000);
+  await showState({ view: "overview", sensor: "load", silent: "10s" });
   assert.deepEqual([...new Set(await readMeans())], [200, 100]);
+  const [timestamps, means] = await page.evaluate(() => window.drawnColumns);
+  assert.equal(timestamps[means.indexOf(100)], base + 6000);
   // A step that is longer than that is shown before its end.
   await showState({ view: "chart", match: "state", range: "6h", silent: "10s" });
   assert.deepEqual(await readMeans(), [1, 1, 5]);
