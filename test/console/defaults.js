@@ -60,6 +60,20 @@ async function checkOutageOfPeriodicStatus() {
   assert.match(await readMainText(), /cover only 36 of 48 hours/);
 }
 
+async function checkOutageOfSparseStatus() {
+  for (const turbine of ["returned", "hourly"]) {
+    await showState({ view: "states", match: `stage{turbine="${turbine}"}`, period: "1d" });
+    assert.match(await readMainText(), /cover only 12 of 24 hours/);
+  }
+}
+
+async function checkEndedSeriesHasNoUnknownHours() {
+  for (const [turbine, coverage] of [["early", "24 of 24"], ["midway", "24 of 24"], ["retired", "12 of 12"]]) {
+    await showState({ view: "states", match: `condition{turbine="${turbine}"}`, period: "1d" });
+    assert.deepEqual((await readRows()).map((cells) => cells[4]), [coverage]);
+  }
+}
+
 async function checkConditionSentOnChange() {
   for (const where of ['phase == "running"', `phase{_measurement="m"} != 'fault' and "phase" != "maintenance" && wind_speed > 0`]) {
     await showState({ view: "curve", match: 'power{turbine="c1"}', period: "1d", where });
@@ -219,5 +233,5 @@ await runChecks([
   checkSignIn, checkStatusSentOnChange, checkStateOlderThan30Days, checkOutageOfPeriodicStatus, checkConditionSentOnChange, checkConditionThatKeepsNothing,
   checkControlsApplyTypedText, checkCurveAgainstDirection, checkConditionEndsWithItsView, checkSelectorEndsAtAFarm, checkFixedRange, checkPeriodBeyondTheReadings,
   checkEqualTurbineNames, checkComparison, checkCombinedMeanWeighsSeriesEqually, checkLateFarmKeepsItsValue, checkLargeIntegersSort, checkNoCellIsClipped,
-  checkReplacedToken,
+  checkOutageOfSparseStatus, checkEndedSeriesHasNoUnknownHours, checkReplacedToken,
 ]);

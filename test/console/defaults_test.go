@@ -4,9 +4,14 @@ package console
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
 )
 
 // buildDefaultsLines returns the readings that defaults.js expects. base is a multiple of 10 minutes, and the page's current time.
@@ -35,6 +40,25 @@ func buildDefaultsLines(base int64) string {
 			addLine("farm=south,model=m2,turbine=s2", "wind_speed=8,power=2048,status=0i", second)
 		}
 	}
+	// The periodic state of one turbine has just returned from an outage of 12 hours, and that of another is hourly.
+	for second := base - day; second < base; second += 600 {
+		if second < base-12*hour-1200 || second >= base-1200 {
+			addLine("farm=periodic,turbine=returned", `stage="run"`, second)
+		}
+		if second < base-12*hour && (base-second)%hour == 0 {
+			addLine("farm=periodic,turbine=hourly", `stage="run"`, second)
+		}
+	}
+	// The series of the owner "old" are ended by the test. Turbine "retired" has no successor.
+	for turbine, saleAge := range map[string]int64{"early": 30 * hour, "midway": 12 * hour, "retired": 12 * hour} {
+		for second := base - 2*day; second < base; second += 600 {
+			if second < base-saleAge {
+				addLine("farm=sold,owner=old,turbine="+turbine, "condition=1i", second)
+			} else if turbine != "retired" {
+				addLine("farm=sold,owner=new,turbine="+turbine, "condition=1i", second)
+			}
+		}
+	}
 	for second := base - 600; second < base; second++ {
 		addLine("farm=rates,turbine=fast", "output=1000", second)
 		if second%10 == 0 {
@@ -55,5 +79,20 @@ func TestConsoleDefaultsDoNotMislead(t *testing.T) {
 	node := startBrowserNode(t)
 	base := time.Now().Add(-time.Hour).Truncate(10 * time.Minute).Unix()
 	writeLines(t, node.URL+"/write?precision=s", buildDefaultsLines(base))
+	var markers prompb.WriteRequest
+	for turbine, saleAge := range map[string]int64{"early": 30 * 3600, "midway": 12 * 3600, "retired": 12 * 3600} {
+		markers.Timeseries = append(markers.Timeseries, prompb.TimeSeries{
+			Labels: []prompb.Label{
+				{Name: "__name__", Value: "condition"}, {Name: "_measurement", Value: "m"},
+				{Name: "farm", Value: "sold"}, {Name: "owner", Value: "old"}, {Name: "turbine", Value: turbine},
+			},
+			Samples: []prompb.Sample{{Timestamp: 1000 * (base - saleAge), Value: math.Float64frombits(value.StaleNaN)}},
+		})
+	}
+	remoteWrite, err := markers.Marshal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	writeLines(t, node.URL+"/api/v1/write", string(snappy.Encode(nil, remoteWrite)))
 	runBrowserScript(t, "defaults.js", node, `{farm="south"}`, base)
 }

@@ -6,8 +6,9 @@ import { isDirection, refreshDeclaration } from "./directions.js";
 import { formatNumber, formatSelector } from "./format.js";
 
 /** @import {Labels} from "./api.js" */
-/** @typedef {{labels: Labels, timestamp: number, text: string, number: number | undefined, isSilent: boolean}} Reading */
+/** @typedef {{labels: Labels, timestamp: number, text: string, number: number | undefined, isSilent: boolean, isStalenessMarker: boolean}} Reading */
 
+const STALENESS_MARKER = "NaN(0x7ff0000000000002)";
 const MAX_SERIES = 500_000;
 /** About a million values. Many more would freeze the page. */
 const MAX_ANSWER_CHARACTERS = 30_000_000;
@@ -47,6 +48,7 @@ async function fetchReadings(parameters, signal) {
       text: source.types[index] === "f" && text.startsWith("NaN") ? "NaN" : text,
       number,
       isSilent: "silent_for" in parameters,
+      isStalenessMarker: source.types[index] === "f" && text === STALENESS_MARKER,
     };
   }));
 }

@@ -9,6 +9,7 @@ import { explainEmptyAnswer } from "./selector.js";
 import { Table, createNumberCell } from "./table.js";
 
 /** @import {Labels} from "./api.js" */
+/** @import {Reading} from "./readings.js" */
 /** @typedef {{labels: Labels, seconds: number[], count: number[]}} StateTime It has one bucket. */
 
 const EXAMPLE_SELECTOR = 'operating_state{farm="f003"}';
@@ -22,10 +23,24 @@ function createShareCell(share) {
 }
 
 /**
- * Returns each group's states, the hours that they cover, and the hours of the range summed over the group's series.
- * @param {StateTime[]} stateTimes @param {{labels: Labels}[]} selected @param {import("./analysis.js").Analysis} analysis
+ * Returns the hours of the range summed over the series of a group. A series counts only until the staleness marker that ends it,
+ * and not at all if the group has a later series of its turbine, which then counts for both.
+ * @param {Reading[]} lastReadings @param {import("./analysis.js").Analysis} analysis
  */
-function buildGroups(stateTimes, selected, { start, end, groupLabels, titleLabels }) {
+function sumExpectedHours(lastReadings, { start, end, turbineLabel }) {
+  const turbines = Map.groupBy(lastReadings, ({ labels }) => labels[turbineLabel] ?? "");
+  return lastReadings.reduce((sum, { labels, timestamp, isStalenessMarker }) => {
+    const hasSuccessor = isStalenessMarker && turbines.get(labels[turbineLabel] ?? "")?.some((other) => other.timestamp > timestamp);
+    return hasSuccessor ? sum : sum + Math.max(0, Math.min(isStalenessMarker ? timestamp : end, Date.now()) - start) / 3_600_000;
+  }, 0);
+}
+
+/**
+ * Returns each group's states, the hours that they cover, and the hours of the range summed over the group's series.
+ * @param {StateTime[]} stateTimes @param {Reading[]} selected @param {import("./analysis.js").Analysis} analysis
+ */
+function buildGroups(stateTimes, selected, analysis) {
+  const { groupLabels, titleLabels } = analysis;
   /** @param {{labels: Labels}} series */
   const formatGroupKey = ({ labels }) => formatSelector(Object.fromEntries(groupLabels.map((name) => [name, labels[name] ?? ""])));
   const seriesByGroup = Map.groupBy(selected, formatGroupKey);
@@ -34,7 +49,7 @@ function buildGroups(stateTimes, selected, { start, end, groupLabels, titleLabel
   const titles = buildTitles(groups.map(([, [first]]) => first), titleLabels);
   return groups.map(([key, states], index) => {
     const coveredHours = states.reduce((sum, { hours }) => sum + hours, 0);
-    const totalHours = Math.max(coveredHours, (seriesByGroup.get(key)?.length ?? 1) * (Math.min(end, Date.now()) - start) / 3_600_000);
+    const totalHours = Math.max(coveredHours, sumExpectedHours(seriesByGroup.get(key) ?? [], analysis));
     return { title: titles[index], states, coveredHours, totalHours, isPartial: coveredHours < MIN_COVERAGE * totalHours };
   });
 }
