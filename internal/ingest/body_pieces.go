@@ -3,6 +3,7 @@ package ingest
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/juniper-grid/sensorlog/internal/ingest/gunzip"
+	"github.com/juniper-grid/sensorlog/internal/ingest/linesplit"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
@@ -71,6 +73,8 @@ func (r *requestState) writeLinesInPieces(request *Request) error {
 		err = pieces.Err()
 	}
 	switch {
+	case err == nil && r.scopeViolation != nil && !r.hasStagedPiece:
+		return r.scopeViolation
 	case err == nil:
 		return permanentErr
 	case isFirst:
@@ -126,7 +130,7 @@ func (r *requestState) newPieceSplitter() bufio.SplitFunc {
 			complete = text[:bytes.LastIndexByte(text, '\n')+1]
 		}
 		end := findPieceEnd(complete, sizeBytes)
-		if !isLast && end+pieceLookaheadBytes > len(complete) {
+		if !isLast && (end+pieceLookaheadBytes > len(complete) || linesplit.MayEndWithinString(text, end)) {
 			requiredBytes = len(text) + len(text)/2
 			return 0, nil, nil
 		}
@@ -152,13 +156,15 @@ func findPieceEnd(text []byte, minBytes int) (end int) {
 // writePiece writes the next lines of the request that r handles.
 func (r *requestState) writePiece(request Request, lines []byte, now time.Time) error {
 	request.Body, request.ContentLength, request.Encoding, request.AccessDelay = bytes.NewReader(lines), int64(len(lines)), "", 0
-	request.isLaterPiece = r.precedingLineCount > 0
+	request.isPiece = true
 	err := r.writer.runRequest(LineProtocol, &request, func(piece *requestState, body []byte) error {
 		piece.precedingLineCount = r.precedingLineCount
 		err := piece.writeLines(&request, body, now)
 		r.invalidLines = append(r.invalidLines, piece.invalidLines[:min(len(piece.invalidLines), MaxReportedLines-len(r.invalidLines))]...)
 		r.invalidCount += piece.invalidCount
 		piece.invalidCount = 0 // r reports them.
+		r.scopeViolation = cmp.Or(r.scopeViolation, piece.scopeViolation)
+		r.hasStagedPiece = r.hasStagedPiece || piece.readingCount > 0
 		return err
 	})
 	if !isTooLarge(err) {

@@ -3,10 +3,14 @@ package ingest
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/scope"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
@@ -79,4 +83,32 @@ func TestFailedPieceOfAGzipBodyHasUnknownOutcome(t *testing.T) {
 	}})
 	requireClass(t, writer.WriteLines(newGzipRequest(compress(t, "gzip", formatBacklog()))), Unknown)
 	requireNoMemoryHeld(t, writer)
+}
+
+func TestScopeRefusesPiecesOnlyWithoutAnyPermittedLine(t *testing.T) {
+	for lastLine, expected := range map[string]ErrorClass{"": Forbidden, "m,turbine=own v=1 1\n": Invalid} {
+		engine := &ingesttest.Engine{}
+		request := newGzipRequest(compress(t, "gzip", append(formatBacklog(), lastLine...)))
+		request.Scope = scope.New([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "turbine", "own")}})
+		request.OmitsForeignLines = true
+		requireClass(t, newSmallWriter(engine).WriteLines(request), expected)
+		if actual := len(engine.Readings()); actual != strings.Count(lastLine, "\n") {
+			t.Errorf("%d readings are stored, expected only that of the line %q", actual, lastLine)
+		}
+	}
+}
+
+func TestPieceDoesNotEndWithinAnOversizedString(t *testing.T) {
+	oversized := fmt.Appendf(nil, "m,turbine=t0 log=\"%s\" 1\n", strings.Repeat("injected v=1 1\n", 80_000))
+	engine := &ingesttest.Engine{}
+	writer := NewWriter(Config{ShardCount: 7, ShardKey: "turbine", Engine: engine, Memory: newTestBudget(4 * smallWriteMemoryBytes)})
+	requireClass(t, writer.WriteLines(newGzipRequest(compress(t, "gzip", slices.Concat(oversized, formatBacklog(), formatBacklog(), []byte("last v=1 1"))))), Invalid)
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(engine.Readings())), func(reading ingesttest.Reading) bool { return strings.Contains(reading.Series, "last") }) {
+		t.Error("the last line is not stored, expected all valid lines")
+	}
+	for reading := range engine.Readings() {
+		if strings.Contains(reading.Series, "injected") {
+			t.Fatalf("%v is stored, expected no reading from within a string", reading)
+		}
+	}
 }

@@ -44,15 +44,17 @@ type scopeState struct {
 	scopeViolation *Error // Set by checkSeries.
 	// omitsForeignLines means that the lines within the scope are stored despite a scopeViolation.
 	omitsForeignLines bool
-	isLaterPiece      bool // That of the Request.
+	isPiece           bool // That of the Request.
+	// hasStagedPiece means that the scope has permitted a line in some piece of this request.
+	hasStagedPiece bool
 	// foreignSources has the leader's reason for each turbine and farm that checkFarms has found to be refused.
 	foreignSources map[sharding.Key]error
 }
 
 func newScopeState(protocol Protocol, request *Request) scopeState {
 	return scopeState{
-		scope: request.Scope, isLaterPiece: request.isLaterPiece,
-		omitsForeignLines: (request.OmitsForeignLines || request.isLaterPiece) && protocol != Binary && request.BatchID == "" && !request.RefusesPartialWrite,
+		scope: request.Scope, isPiece: request.isPiece,
+		omitsForeignLines: request.OmitsForeignLines && protocol != Binary && request.BatchID == "" && !request.RefusesPartialWrite,
 	}
 }
 
@@ -99,7 +101,7 @@ func (s namedSources) addRow(layout sharding.Layout, named row.Row) {
 
 // checkParsedScope returns an error unless the staged rows may be written.
 func (r *requestState) checkParsedScope() error {
-	if r.scopeViolation != nil && (!r.omitsForeignLines || len(r.records) == 0 && !r.isLaterPiece) {
+	if r.scopeViolation != nil && (!r.omitsForeignLines || len(r.records) == 0 && !r.isPiece) {
 		return r.scopeViolation
 	} else if r.scope == nil || len(r.namedHashes) == 0 {
 		return nil

@@ -161,8 +161,8 @@ type Request struct {
 	// OmitsForeignLines makes a line outside Scope an invalid line, if the request has another that is within Scope.
 	// It is for a collector, which can only repeat or discard a refused batch as a whole.
 	OmitsForeignLines bool
-	// isLaterPiece means that earlier lines of the same body may be stored, so the scope can no longer refuse all of it.
-	isLaterPiece bool
+	// isPiece means that the body is a part of a larger one, so only writeLinesInPieces can tell whether the scope permits no line.
+	isPiece bool
 	// DiscardsLargeBatch means that the client may not divide its batch after an error of the class TooLarge; see writeLinesInPieces.
 	DiscardsLargeBatch bool
 	// IsAbandoned, unless nil, reports whether the client has disconnected.

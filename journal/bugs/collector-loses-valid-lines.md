@@ -36,6 +36,14 @@ A request without any permitted line probably has the wrong token, and Telegraf 
 
 **Cost.** Such a body is decompressed up to three times. A collector's body above a 64th of the request limit stays in memory in compressed form until its answer.
 
-**Limits.** A batch above 128 MB, or an uncompressed one above the memory, still gets 413. A piece can end inside an invalid string of more than 256 KiB, whose further lines are then parsed as lines.
+**Limits.** A batch above 128 MB, or an uncompressed one above the memory, still gets 413.
+
+**Found in the fix,** by an independent model's test:
+
+| How it showed | Fix |
+|---|---|
+| The first piece alone decided between 403 and a partial write | The answer is 403 only if no piece has a permitted line (`TestScopeRefusesPiecesOnlyWithoutAnyPermittedLine`). Other clients than Telegraf get 413 again, since pieces cannot keep their "403, and nothing stored" |
+| A piece ended inside a string of 1 MB, whose content was stored as lines | A piece grows while its last quote may open a string (`TestPieceDoesNotEndWithinAnOversizedString`) |
+| Eight senders of 22 MB that compress only to 11 MB got 25 to 65% of another client's acknowledgments from a node of 512 MiB; 0.6.0 gave 93%. A batch that compresses to 47 MB got 413 | None. The kept body takes write memory. That is the price of not discarding a backlog |
 
 **Tests.** `TestGzipBodyBeyondTheMemoryLimitIsWrittenInPieces`, `TestRefusedGzipBodyBeyondTheMemoryLimitWritesNothing`, `TestFailedPieceOfAGzipBodyHasUnknownOutcome`.

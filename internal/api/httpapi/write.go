@@ -116,7 +116,7 @@ func (p *writeParser) parseRequest(request *http.Request) (*ingest.Request, erro
 		IsAbandoned:         func() bool { return http1.IsClientDisconnected(request.Context()) },
 		RefusesPartialWrite: parameters.refusesPartialWrite,
 		OmitsForeignLines:   isTelegraf(request) || strings.HasPrefix(request.UserAgent(), "Prometheus/"),
-		DiscardsLargeBatch:  isTelegraf(request) || strings.HasPrefix(request.UserAgent(), "influxdb-client-"),
+		DiscardsLargeBatch:  isTelegraf(request),
 	}, nil
 }
 

@@ -25,6 +25,15 @@ func FindStringEnd(text []byte, start int) int {
 	return quote
 }
 
+// MayEndWithinString reports whether the last quote of text lies before end, and may open a string that only further text closes.
+func MayEndWithinString(text []byte, end int) bool {
+	last := -1
+	for quote := findQuote(text, 0); quote >= 0 && last < end; quote = findQuote(text, quote+1) {
+		last = quote
+	}
+	return last > 0 && last < end && text[last-1] == '='
+}
+
 // IsOpeningQuote reports whether the quote at position, the first after a newline in a string, opens a string of its own line.
 // That holds if it follows an equals sign, and the next quote can only be a closing one.
 func IsOpeningQuote(text []byte, position int) bool {
