@@ -1,13 +1,16 @@
 package httpapi
 
 import (
+	"errors"
 	"maps"
 	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // sensorCase expects figures for one day, or a refusal that contains a text.
@@ -130,6 +133,42 @@ func TestExpiredReadingThatCouldChangeAnAnalysisIsRefused(t *testing.T) {
 		cluster.ApplyEverywhere(store.EncodeRetention(historyFloors.Readings, historyFloors.Rollups))
 		requireSensorCases(t, cluster, start, cases)
 	}
+}
+
+const lateKeptStops = "states?match[]=kind&end_field=end&time_zone=UTC&group_by="
+
+func writeStopAfterTheFloor(cluster *querytest.Cluster) {
+	writeLine(cluster, "events,turbine=t1", historyFloor+daySeconds, "kind", "Stop", "end", formatEndTime(historyFloor+daySeconds+600))
+}
+
+// newLateKeptLogCluster returns a cluster whose log has lost no event, and is kept since after its first one.
+func newLateKeptLogCluster(t *testing.T) *querytest.Cluster {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	cluster.ApplyEverywhere(store.EncodeRetention(historyFloors.Readings, historyFloors.Rollups))
+	writeStopAfterTheFloor(cluster)
+	cluster.ApplyEverywhere(store.EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{`{_measurement="events"}`}}))
+	return cluster
+}
+
+func TestEachRemedyForARefusedEventLogWorks(t *testing.T) {
+	cluster := newLateKeptLogCluster(t)
+	requireSensorCases(t, cluster, historyFloor+daySeconds, []sensorCase{
+		{lateKeptStops, "seconds", nil, "export, delete and import an existing log"},
+		{lateKeptStops + "&max_gap=1d", "seconds", figures{"Stop": 600}, ""},
+	})
+	cluster.Delete(`{_measurement="events"}`, row.AllTime)
+	writeStopAfterTheFloor(cluster)
+	requireSensorCases(t, cluster, historyFloor+daySeconds, []sensorCase{{lateKeptStops, "seconds", figures{"Stop": 600}, ""}})
+}
+
+// An expired string leaves no trace, so this log cannot be told from one whose open stop has expired.
+func TestKnownIssueIntactEventLogIsRefusedAfterALaterSelector(t *testing.T) {
+	node := newAPINode(t, newLateKeptLogCluster(t), cachedRetention{floors: noFloors})
+	var result error
+	if _, refusal := newNativeForm(lateKeptStops, "seconds").ask(node, historyFloor+daySeconds, historyFloor+2*daySeconds); refusal != "" {
+		result = errors.New(refusal)
+	}
+	knownissue.ExpectFailure(t, result)
 }
 
 func TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired(t *testing.T) {

@@ -36,7 +36,8 @@ func (c *stateCounter) checkEventsRetained(selection catalog.Selection) error {
 		return nil
 	}
 	return fmt.Errorf("%w: an earlier event of %s could last into the range, but only rollups are retained before %s; "+
-		"keep the log with retention set --keep, or give max_gap, the longest duration of an expired or open event, and a start at least that much later",
+		"give max_gap, the longest duration of an expired or open event, and a start at least that much later; "+
+		"retention set --keep lifts this only for series that are created after it, so with its writers stopped, also export, delete and import an existing log",
 		ErrInvalid, formatSeries(c.catalog, selection), segment.FormatTimestamp(c.floors.Readings))
 }
 
