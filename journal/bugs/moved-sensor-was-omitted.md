@@ -10,6 +10,7 @@
 That also covers a range that contains the move, which 0.6.0 answered wrongly. Using the distant series was rejected: nothing tells a successor from a forecast beside a failed anemometer.
 
 **Cost.** Such a turbine needs a label in the condition, and a range that contains the move needs two queries. A source's own sensor takes a search of the index again, as in 0.6.0. Data is read only if that finds an alternative.
+A sum with `where` over 3,000 turbines had medians of 27 and 25 ms with the search, and 25 and 25 ms without, in two series of 21 runs on a loaded machine.
 
 **Left.** A silence between two readings of the chosen series counts as an outage, even if the sensor was in another source meanwhile.
 
