@@ -163,6 +163,7 @@ func (c *importCommand) connectCluster(ctx context.Context, config *importer.Con
 	if err != nil {
 		return err
 	}
-	config.Client, err = client.New(client.Config{URLs: c.URL, Token: c.Token, TLS: tlsConfig, SplitLargeBatches: true, StopOnFailure: true, RequiredClusterID: cluster.ID})
+	// StopOnFailure would abandon the later batches in flight, whose outcome would then be unknown. No reading occurs in two of them.
+	config.Client, err = client.New(client.Config{URLs: c.URL, Token: c.Token, TLS: tlsConfig, SplitLargeBatches: true, RequiredClusterID: cluster.ID})
 	return err
 }

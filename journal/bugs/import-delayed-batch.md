@@ -6,13 +6,20 @@
 
 **Cause.** The import exited with requests in flight. The resumed run omits the stored readings, so its batches have other IDs, and nothing ended the old ones. `--restart` and the rewriting of absent readings had the same gap.
 
-**Fix.** After a signal, or a failure other than a timeout, the import waits up to 30 s for its pending batches. That cannot cover SIGKILL or an outage, so the checkpoint also records each block before it is sent: its ID and the mask of its omitted readings.
-The next run rebuilds those batches and cancels them (`Client.Cancel`) before it compares. The shards already had cancellation, so no format changes.
+**Fix.** After a signal, or a failure other than a timeout, the import waits up to 30 s for its pending batches. That cannot cover SIGKILL or an outage, so each run also saves every batch before it is sent, in a directory that it locks.
+Every import first cancels (`Client.Cancel`) the batches in the unlocked directories of its cluster. The shards already had cancellation, so no format changes.
+
+**The first fix was incomplete**, as another independent model's test showed. It recorded only each block's index and mask in the checkpoint, and rebuilt the rows from the files.
+A grown file or another flag selects another checkpoint, so the repeated import canceled nothing, and 31,301 to 125,205 corrections were undone. Finding the checkpoint by path would not do: changed files give other rows.
+It also took a batch with a definite 403 for unanswered, and each later run failed at its cancellation. Now a finished batch is settled, and a refused cancellation is a notice, since the batch may be another token's.
+The import no longer uses `StopOnFailure`, which abandoned the later batches in flight. Their order is free.
 
 **Rejected.** Sending the old batches again unchanged settles them too, but overwrites a correction that was written before the resumed run.
 
-**Remains.** If the process is killed or the cluster does not answer, and the same command never runs again, a delayed request can still apply. Ending it without any client needs a deadline that the shards check, and so trusted clocks.
+**Remains.** If the process is killed or the cluster does not answer, and no import with that state directory runs again, a delayed request can still apply. Ending it without any client needs a deadline that the shards check, and so trusted clocks.
 
-**Cost.** One synced checkpoint per block of 1 MiB of text, in place of one per second. A resumed import parses its files once more, up to the last unsettled block.
+**Cost.** One synced checkpoint and one synced, compressed copy of the rows per block. Up to 8 blocks are on disk at once.
+On a busy machine, 5.4 million readings took 4.25 to 4.40 s with the copies, and 4.29 to 4.35 s without (3 alternating runs).
 
-**Tests.** `TestDelayedBatchOfAKilledImportUndoesNoLaterCorrection`, `TestInterruptedImportWaitsForItsBatches`.
+**Tests.** `TestDelayedBatchOfAKilledImportUndoesNoLaterCorrection`, `TestInterruptedImportWaitsForItsBatches`,
+`TestAnotherImportCancelsTheBatchOfAKilledImport`, `TestImportLeavesTheBatchOfARunningImport`, `TestRefusedBatchesNeedNoCancellation`.

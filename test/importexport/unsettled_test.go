@@ -106,6 +106,65 @@ func TestDelayedBatchOfAKilledImportUndoesNoLaterCorrection(t *testing.T) {
 	}
 }
 
+func TestAnotherImportCancelsTheBatchOfAKilledImport(t *testing.T) {
+	f := startFixture(t)
+	const table = "time,turbine,power\n1700000000,t1,1.5\n"
+	for _, next := range []struct{ content, flag string }{
+		{table + "1700000600,t1,2.5\n", "--growing"}, {table, overwriteFlag}, {"time,turbine,power\n1700000000,t1,3.5\n", "--growing"},
+	} {
+		f.writeFile("a.csv", table)
+		arguments := []string{"import", "--measurement", "scada", "--growing", "a.csv"}
+		proxy := startDelayingProxy(f)
+		killed := proxy.startImport(f, nil, arguments...)
+		if err := killed.Process.Kill(); err != nil || killed.Wait() == nil {
+			t.Fatalf("the import was not killed: %v", err)
+		}
+		f.writeFile("a.csv", next.content)
+		f.runCommand(append(arguments, next.flag)...)
+		writeLines(f, "scada,turbine=t1 power=9.5 1700000000000000000\nscada,turbine=t1 power=2.5 1700000600000000000")
+		proxy.release()
+		requirePowerValues(f, "[9.5 2.5]")
+		f.runCommand("delete", "power", "--end", "2023-11-15T00:00:00Z", "--confirm")
+	}
+}
+
+func TestImportLeavesTheBatchOfARunningImport(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("a.csv", "time,turbine,power\n1700000000,t1,1.5\n")
+	stateDirectory := t.TempDir()
+	proxy := startDelayingProxy(f)
+	running := proxy.startImport(f, nil, "import", "--state-directory", stateDirectory, "a.csv")
+	f.writeFile("b.csv", "time,turbine,wind\n1700000000,t1,2.5\n")
+	f.runCommand("import", "--state-directory", stateDirectory, "b.csv")
+	if paths, err := filepath.Glob(filepath.Join(stateDirectory, "*", "*.batch")); err != nil || len(paths) != 1 {
+		t.Errorf("the unsettled batches are %v, %v; expected 1", paths, err)
+	}
+	proxy.release()
+	if err := running.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	if entries, err := os.ReadDir(stateDirectory); err != nil || len(entries) > 0 {
+		t.Errorf("the state directory has %v, %v; expected no entry", entries, err)
+	}
+}
+
+func TestRefusedBatchesNeedNoCancellation(t *testing.T) {
+	f := startFixture(t)
+	proxyURL := startProxy(f, func(request *http.Request) int {
+		if request.Header.Get("Idempotency-Key") != "" {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	arguments := append(prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n"), "--url", proxyURL)
+	for range 2 {
+		output, err := f.newCommand(arguments...).CombinedOutput()
+		if text := string(output); err == nil || !strings.Contains(text, "some rows may be stored;") || strings.Contains(text, "cancel") {
+			t.Fatalf("actual %v, expected a failure without an unsettled batch:\n%s", err, output)
+		}
+	}
+}
+
 // releasingWriter calls release when it receives text.
 type releasingWriter struct {
 	text    string

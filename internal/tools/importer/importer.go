@@ -22,7 +22,7 @@ type Config struct {
 	Client         *client.Client
 	ClusterID      string
 	OnConflict     ConflictPolicy
-	StateDirectory string        // Holds the checkpoints of unfinished imports.
+	StateDirectory string        // Holds the checkpoints and the unanswered batches of unfinished imports.
 	Restart        bool          // Discard the checkpoint.
 	Timeout        time.Duration // For each read, and for the acknowledgment of each batch.
 

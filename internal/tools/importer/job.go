@@ -25,6 +25,7 @@ type job struct {
 	refusedRows positionSet
 	// definesSeries tells, for each block of all files, whether some series first occurs in it.
 	definesSeries []bool
+	unsettled     *batchDirectory
 }
 
 // positionSet is a sparse bit set.
@@ -108,15 +109,15 @@ func (j *job) surveyFiles(ctx context.Context, storedFiles map[int]bool) error {
 
 // loadFiles writes the files to the cluster, or resumes doing so.
 func (j *job) loadFiles(ctx context.Context) error {
+	if err := j.cancelUnsettledBatches(ctx); err != nil {
+		return fmt.Errorf("%w\nthis run wrote nothing; the same command resumes the cancellation, so run it before you correct or delete the readings of that import", err)
+	}
 	state, isResumed, err := openCheckpoint(j.Config, j.files)
 	if err != nil {
 		return err
 	}
 	if isResumed {
 		fmt.Fprintf(j.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount+len(state.LaterIndexes))
-	}
-	if err := j.cancelUnsettledBlocks(ctx, state); err != nil {
-		return j.explainFailure(err, state)
 	}
 	if err := j.surveyFiles(ctx, state.StoredFiles); err != nil {
 		return err
@@ -137,6 +138,11 @@ func (j *job) loadFiles(ctx context.Context) error {
 	if err := state.create(); err != nil {
 		return err
 	}
+	// An import from a pipe also runs without a writable state directory.
+	if j.unsettled, err = createBatchDirectory(j.Config); err != nil && state.path != "" {
+		return fmt.Errorf("--state-directory: %w", err)
+	}
+	defer j.unsettled.release()
 	j.summary.SkippedCounts = state.Skipped
 	_, err = j.uploadFiles(ctx, state, state, stored, &j.summary.SkippedCounts)
 	if err == nil && isResumed {
@@ -160,9 +166,11 @@ func (j *job) explainFailure(err error, state *checkpoint) error {
 	switch {
 	case errors.Is(err, client.ErrClusterReplaced):
 		return fmt.Errorf("%w\nthe new cluster may lack rows that were stored; the same command imports the files into it", err)
+	case state.path == "" && j.unsettled.hasBatches():
+		return fmt.Errorf("%w\nsome rows may be stored, now or later; the next import cancels the unanswered ones, so run it before you correct or delete them", err)
 	case state.path == "":
 		return fmt.Errorf("%w\nsome rows may be stored", err)
-	case len(state.Unsettled) > 0:
+	case j.unsettled.hasBatches():
 		return fmt.Errorf("%w\nsome rows may be stored, now or later; %s resumes the import, so run it before you correct or delete them", err, command)
 	}
 	return fmt.Errorf("%w\nsome rows may be stored; %s resumes the import", err, command)
@@ -211,7 +219,7 @@ func (j *job) checkComparison(compared *comparison, err error) error {
 // uploadFiles writes the blocks that progress does not count, without the refused rows and the readings found by stored, which may be nil.
 // It adds the latter to skipped, and returns the number of readings that it sent.
 func (j *job) uploadFiles(ctx context.Context, state, progress *checkpoint, stored *comparison, skipped *SkippedCounts) (sentCount int64, err error) {
-	sender := &uploader{config: j.Config, checkpoint: state, progress: progress, reportRefusal: j.recordRefusal}
+	sender := &uploader{config: j.Config, checkpoint: state, progress: progress, unsettled: j.unsettled, reportRefusal: j.recordRefusal}
 	var otherWrites *recheck
 	if stored != nil && progress == state { // The last pass of a resumed import reports no conflicts.
 		otherWrites = newRecheck(stored)
@@ -242,11 +250,7 @@ func (j *job) uploadFiles(ctx context.Context, state, progress *checkpoint, stor
 		for _, fieldCount := range b.FieldCounts {
 			sentCount += int64(fieldCount)
 		}
-		sent := unsettledBlock{ImportID: progress.ImportID, Index: blockIndex, DefinesSeries: j.definesSeries[blockIndex]}
-		if omitted.mask.countReadings() > 0 {
-			sent.Omitted = omitted.mask
-		}
-		return sender.sendBlock(ctx, b, &pendingBlock{unsettledBlock: sent, fileIndex: fileIndex, skipped: omitted.SkippedCounts})
+		return sender.sendBlock(ctx, b, &pendingBlock{index: blockIndex, fileIndex: fileIndex, definesSeries: j.definesSeries[blockIndex], skipped: omitted.SkippedCounts})
 	})
 	if err == nil {
 		err = sender.awaitAll(ctx)

@@ -29,8 +29,6 @@ type checkpoint struct {
 	LaterIndexes      []int `json:"later_indexes,omitempty"`
 	// Skipped counts the readings of those blocks that were not written.
 	Skipped SkippedCounts `json:"skipped"`
-	// Unsettled holds at most one entry per block. Each is saved before its block is sent.
-	Unsettled []*unsettledBlock `json:"unsettled,omitempty"`
 	// StoredFiles has the indexes of the files of which the import is known to have stored a reading.
 	StoredFiles map[int]bool `json:"stored_files,omitempty"`
 
@@ -42,18 +40,10 @@ func (c *checkpoint) isAcknowledged(blockIndex int) bool {
 	return found || blockIndex < c.AcknowledgedCount
 }
 
-// settleBlock notes that no request for a block can take effect any more.
-func (c *checkpoint) settleBlock(sent *unsettledBlock, fileIndex int, hasStoredRows bool) {
-	c.Unsettled = slices.DeleteFunc(c.Unsettled, func(other *unsettledBlock) bool { return other == sent })
-	if hasStoredRows {
-		c.StoredFiles[fileIndex] = true
-	}
-}
-
 func (c *checkpoint) addAcknowledged(b *pendingBlock) {
 	c.Skipped.add(b.skipped)
-	offset, _ := slices.BinarySearch(c.LaterIndexes, b.Index)
-	c.LaterIndexes = slices.Insert(c.LaterIndexes, offset, b.Index)
+	offset, _ := slices.BinarySearch(c.LaterIndexes, b.index)
+	c.LaterIndexes = slices.Insert(c.LaterIndexes, offset, b.index)
 	for len(c.LaterIndexes) > 0 && c.LaterIndexes[0] == c.AcknowledgedCount {
 		c.LaterIndexes = c.LaterIndexes[1:]
 		c.AcknowledgedCount++
@@ -103,21 +93,13 @@ func openCheckpoint(config *Config, files []*reader.File) (state *checkpoint, is
 		return state, false, err
 	}
 	state.path = filepath.Join(config.StateDirectory, identity+".json")
-	encoded, err := os.ReadFile(state.path)
+	earlier, err := readCheckpoint(state.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return state, false, nil
 	}
-	earlier := newCheckpoint()
-	earlier.path = state.path
-	if err == nil {
-		err = json.Unmarshal(encoded, earlier)
-	}
-	if err == nil && earlier.Version != checkpointVersion {
-		err = fmt.Errorf("the version is %d, expected %d", earlier.Version, checkpointVersion)
-	}
 	if config.Restart {
 		if err == nil {
-			state.Unsettled, state.StoredFiles = earlier.Unsettled, earlier.StoredFiles
+			state.StoredFiles = earlier.StoredFiles
 		}
 		return state, false, nil
 	}
@@ -125,6 +107,28 @@ func openCheckpoint(config *Config, files []*reader.File) (state *checkpoint, is
 		return nil, false, fmt.Errorf("%s: %w; give --restart to import from the start", state.path, err)
 	}
 	return earlier, true, nil
+}
+
+func readCheckpoint(path string) (*checkpoint, error) {
+	state := newCheckpoint()
+	state.path = path
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, state)
+	}
+	if err == nil && state.Version != checkpointVersion {
+		err = fmt.Errorf("the version is %d, expected %d", state.Version, checkpointVersion)
+	}
+	return state, err
+}
+
+// markFileStored adds fileIndex to the StoredFiles of the checkpoint at path, if an import can resume from it.
+func markFileStored(path string, fileIndex int) error {
+	if state, err := readCheckpoint(path); err == nil {
+		state.StoredFiles[fileIndex] = true
+		return state.save()
+	}
+	return nil
 }
 
 // create saves the checkpoint before the first write.

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/client"
@@ -31,6 +33,7 @@ type uploader struct {
 	config *Config
 	// checkpoint is the saved state of the import. progress has the ID and the acknowledged blocks of this pass, and may be the same.
 	checkpoint, progress *checkpoint
+	unsettled            *batchDirectory
 	// reportRefusal receives the rows that the cluster refused.
 	reportRefusal func(fileIndex int, refused reader.Findings, readingCount int64)
 
@@ -39,16 +42,17 @@ type uploader struct {
 }
 
 type pendingBlock struct {
-	unsettledBlock
-	fileIndex   int
-	skipped     SkippedCounts
-	lines       []int64
-	fieldCounts []int32
-	batches     []sentBatch // Empty for a block without rows.
+	index, fileIndex int
+	definesSeries    bool // The block has the first readings of some series.
+	skipped          SkippedCounts
+	lines            []int64
+	fieldCounts      []int32
+	batches          []sentBatch // Empty for a block without rows.
 }
 
 // sentBatch holds the rows from firstRow on of a pendingBlock.
 type sentBatch struct {
+	*unsettledBatch
 	receipt  *client.Receipt
 	firstRow int
 }
@@ -67,11 +71,7 @@ func (u *uploader) sendBlock(ctx context.Context, b *reader.Block, sent *pending
 		u.pending = append(u.pending, sent)
 		return nil
 	}
-	u.checkpoint.Unsettled = append(u.checkpoint.Unsettled, &sent.unsettledBlock)
-	if err := u.checkpoint.save(); err != nil {
-		return err
-	}
-	for index, part := range splitBlock(b, sent.DefinesSeries) {
+	for index, part := range splitBlock(b, sent.definesSeries) {
 		if index > 0 {
 			waitCtx, cancel := context.WithTimeout(ctx, min(definitionTimeout, u.config.Timeout))
 			_ = sent.batches[0].receipt.Wait(waitCtx) // awaitBlock reports the outcome.
@@ -113,21 +113,21 @@ func splitDefinitions(b *reader.Block) (first, others *reader.Block) {
 	return first, others
 }
 
-// buildBatch fills u.batch with the rows of b, which is a result of splitBlock for sent.
-func (u *uploader) buildBatch(b *reader.Block, sent *unsettledBlock) error {
-	u.batch.Reset()
-	// A resumed import may omit other readings of the block, so the ID includes the content.
-	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", sent.ImportID, sent.Index, xxh3.Hash(b.Rows))
-	return u.batch.AddEncodedRows(b.Rows)
-}
-
 // sendBatch adds the rows of b to sent. An interruption does not end it, so that a block is either pending or unsent.
 func (u *uploader) sendBatch(ctx context.Context, b *reader.Block, sent *pendingBlock) error {
-	if err := u.buildBatch(b, &sent.unsettledBlock); err != nil {
+	u.batch.Reset()
+	// A resumed import may omit other readings of the block, so the ID includes the content.
+	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", u.progress.ImportID, sent.index, xxh3.Hash(b.Rows))
+	if err := u.batch.AddEncodedRows(b.Rows); err != nil {
+		return err
+	}
+	record := &unsettledBatch{ID: u.batch.ID, CompressedRows: s2.Encode(nil, b.Rows), FileIndex: sent.fileIndex}
+	_, record.CheckpointName = filepath.Split(u.checkpoint.path)
+	if err := u.unsettled.addBatch(record); err != nil {
 		return err
 	}
 	receipt, err := u.config.Client.Send(context.WithoutCancel(ctx), &u.batch) // The pending blocks are far below the client's queue limit.
-	sent.batches = append(sent.batches, sentBatch{receipt, len(sent.lines)})
+	sent.batches = append(sent.batches, sentBatch{record, receipt, len(sent.lines)})
 	sent.lines, sent.fieldCounts = append(sent.lines, b.Lines...), append(sent.fieldCounts, b.FieldCounts...)
 	return err
 }
@@ -161,7 +161,7 @@ func (u *uploader) awaitOldest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.recordOutcome(oldest, len(refusedRows))
+	saveErr := u.recordOutcome(oldest, len(refusedRows))
 	if len(refusedRows) > 0 {
 		// The checkpoint omits this block, so a resumed import reports these rows too.
 		var refused reader.Findings
@@ -173,14 +173,41 @@ func (u *uploader) awaitOldest(ctx context.Context) error {
 		u.reportRefusal(oldest.fileIndex, refused, readingCount)
 	}
 	u.pending = slices.Delete(u.pending, 0, 1)
-	return nil
+	return saveErr
 }
 
 // recordOutcome takes a block whose batches are all answered.
-func (u *uploader) recordOutcome(b *pendingBlock, refusedCount int) {
-	u.checkpoint.settleBlock(&b.unsettledBlock, b.fileIndex, refusedCount < len(b.lines))
+func (u *uploader) recordOutcome(b *pendingBlock, refusedCount int) (err error) {
+	if refusedCount < len(b.lines) {
+		u.checkpoint.StoredFiles[b.fileIndex] = true
+	}
 	if refusedCount == 0 {
 		u.progress.addAcknowledged(b)
+	}
+	if len(b.batches) > 0 {
+		err = u.checkpoint.save()
+	}
+	for _, batch := range b.batches {
+		u.unsettled.removeBatch(batch.ID)
+	}
+	return err
+}
+
+// settleFinishedBatches takes a block with a failed or unanswered batch. No request of a finished batch takes effect later, unless the client was closed.
+func (u *uploader) settleFinishedBatches(ctx context.Context, b *pendingBlock) {
+	for _, batch := range b.batches {
+		err := batch.receipt.Wait(ctx)
+		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrClosed) {
+			continue
+		}
+		isApplied := err == nil
+		if !isApplied {
+			isApplied, _ = u.config.cancelBatch(ctx, batch.unsettledBatch) // It only asks whether a shard has stored its part.
+		}
+		if isApplied {
+			u.checkpoint.StoredFiles[b.fileIndex] = true
+		}
+		u.unsettled.removeBatch(batch.ID)
 	}
 }
 
@@ -204,7 +231,9 @@ func (u *uploader) recordFinishedBlocks(ctx context.Context, failure error) {
 	for _, b := range u.pending {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), max(finalWaitTimeout, time.Until(deadline)))
 		if refusedRows, err := u.awaitBlock(ctx, b); err == nil {
-			u.recordOutcome(b, len(refusedRows))
+			_ = u.recordOutcome(b, len(refusedRows)) // The caller saves the checkpoint again.
+		} else {
+			u.settleFinishedBatches(ctx, b)
 		}
 		cancel()
 	}
