@@ -16,6 +16,13 @@
 **Cost.** An event log that an earlier release has imported conflicts in its ends with the same file. A dump with a policy other than `autogen` needs a flag.
 A query that names the former default policy must drop that name: the cluster has no setting for it.
 
+## Regressions of the event's end
+
+Another independent model's test found these in the fix above.
+
+- `End (local)` got the zone of `Start (UTC)`, and the starts' date order overrode the one that the ends proved. An end now inherits a stated zone only if its name adds no unknown word and no `local`,
+  and an order only if its dates do not contradict it. Otherwise it stays text, so `Alarm end` beside `Start (UTC)` does too (`TestEventEndKeepsTheZoneAndDateOrderOfItsFile`).
+
 ## Cut cells and hidden sources
 
 A file cut at `18` of `1834.5` has the bytes of a whole file that ends in `18`, and a column `status` that names sources has the bytes of one that holds states.

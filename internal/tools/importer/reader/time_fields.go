@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -20,7 +21,11 @@ func (p *planner) planTimeFields() error {
 		if times.zone == nil && p.options.TimeZone != "" {
 			times.zone, _ = loadZone(p.options.TimeZone) // planZone has checked it.
 		}
-		if len(tokens) == 1 && tokens[0].zone != nil && (hasZoneBracket(current.header) || tokens[0].name == "UTC") && !p.options.overridesStatedZone {
+		hasOwnWording := p.hasOwnWording(current.header)
+		if startTokens, _ := p.findZoneTokens(); hasOwnWording && p.times.zone != nil && len(startTokens) > 0 && !p.options.overridesStatedZone {
+			times.zone = nil // The file states that zone for the starts only.
+		}
+		if len(tokens) == 1 && tokens[0].zone != nil && (hasZoneBracket(current.header) || tokens[0].name == "UTC" && !hasOwnWording) && !p.options.overridesStatedZone {
 			times.zone = tokens[0].zone
 		} else if times.zone != nil && !p.options.overridesStatedZone &&
 			slices.ContainsFunc(tokens, func(token zoneToken) bool { return !token.mayMean(times.zone, p.estimateFirstTime()) }) {
@@ -34,8 +39,7 @@ func (p *planner) planTimeFields() error {
 		case p.isGuarded, current.isDeclaredString, !hasWord(current.header, endWords), !current.dates.hasClocks && times.layout == "", !current.isMostly(current.dateCount):
 			continue
 		default:
-			ownOrder, _ := current.dates.selectOrder("") // Without an order, the cells stay as they are.
-			times.order = cmp.Or(p.times.order, ownOrder)
+			times.order = p.selectFieldOrder(&current.dates)
 		}
 		if p.zoneName == "" && p.options.TimeZone != "" && (isLocalTimestamp || current.dates.localExample != "") {
 			p.zoneName, p.acceptsZoneFlag = p.options.TimeZone, true
@@ -43,6 +47,33 @@ func (p *planner) planTimeFields() error {
 		current.times, current.plainName = &times, nil
 	}
 	return nil
+}
+
+// hasOwnWording reports whether header has a word that the time column lacks and that may name a zone: "local", or any unknown one.
+func (p *planner) hasOwnWording(header string) bool {
+	startHeadings := strings.Join(p.listTimeHeadings(), " ")
+	return slices.ContainsFunc(splitWords(exactZonePattern.ReplaceAllString(header, " ")), func(word string) bool {
+		_, isKnown := cutZoneTokens(word)
+		return (!isKnown || word == "local") && !slices.Contains(endWords, word) && !slices.Contains(splitWords(startHeadings), word)
+	})
+}
+
+// selectFieldOrder returns the order that the dates of a field prove, or else that of the time column if nothing in them contradicts it.
+// Otherwise it returns "", and the cells that need an order stay as they are.
+func (p *planner) selectFieldOrder(dates *dateEvidence) string {
+	if order, _ := dates.selectOrder(""); order != "" {
+		return order
+	}
+	if p.options.DateOrder != "" && !p.options.isDateOrderFromSchema {
+		return p.times.order
+	}
+	starts := &p.columns[p.timeColumn].dates
+	separators := starts.provenSeparators + starts.unorderedSeparators
+	if separators != "" && strings.Trim(dates.unorderedSeparators, separators) != "" ||
+		p.times.order == "dmy" && dates.monthFirst != "" || p.times.order == "mdy" && dates.dayFirst != "" {
+		return ""
+	}
+	return p.times.order
 }
 
 // convertTimeField gives a value of a column with times its zone. Text becomes RFC 3339, and stays as it is unless it is a valid time.

@@ -19,6 +19,17 @@ func TestEventEndKeepsTheZoneAndDateOrderOfItsFile(t *testing.T) {
 		{name: "no time", content: header + summer + "2024-07-02 10:00,open,Stop\n", options: paris, expected: `end="open"`},
 		{name: "its own zone", content: "start,end (UTC),Status\n" + summer, options: paris, expected: `="2024-07-01T11:00:00Z"`},
 		{name: "another zone's abbreviation", content: "start,end EST,Status\n" + summer, options: paris, expected: `="2024-07-01 11:00"`},
+		{name: "a local end", content: "Start (UTC),End (local),Status\n" + summer, expected: `="2024-07-01 11:00"`},
+		{name: "a local end and a flag", content: "Start (UTC),End (local),Status\n" + summer, options: Options{TimeZone: "UTC"}, expected: `="2024-07-01 11:00"`},
+		{name: "unknown wording", content: "# Time zone: UTC\nStart,End Ortszeit,Status\n" + summer, expected: `="2024-07-01 11:00"`},
+		{name: "a negated zone", content: "Start (UTC),End (not UTC),Status\n" + summer, expected: `="2024-07-01 11:00"`},
+		{name: "no wording", content: "Start (UTC),End time,Status\n" + summer, expected: `="2024-07-01T11:00:00Z"`},
+		{name: "both local", content: "Start (local),End (local),Status\n" + summer, options: paris, expected: `="2024-07-01T11:00:00+02:00"`},
+		{
+			name: "its own order", content: header + "01/13/2024 06:00,13.01.2024 07:00,Stop\n02/01/2024 06:00,01.02.2024 07:00,Stop\n",
+			options: paris, expected: `end="2024-02-01T07:00:00+01:00"`,
+		},
+		{name: "another separator", content: header + "01/31/2024 06:00,01.02.2024 07:00,Stop\n", options: paris, expected: `end="01.02.2024 07:00"`},
 		{name: "--strings", content: header + summer, options: Options{TimeZone: "UTC", Strings: []string{"Timestamp end"}}, expected: `end="2024-07-01 11:00"`},
 	})
 }
