@@ -13,7 +13,7 @@
 | `__index_level_0__` of a filtered export became a sensor | It was a column like any other | It is ignored | `TestRowNumbersThatPandasAddsToAnExportAreNoSensor` |
 | A migration put history in `wind/one_year`, and live data in `wind` | `autogen` was taken for every default policy | A dump does not state its default, so the import asks for `--default-retention-policy` | `TestDumpNeedsItsDefaultRetentionPolicy` |
 
-**Cost.** An event log that an earlier release has imported conflicts in its ends with the same file. A dump with a policy other than `autogen` needs a flag.
+**Cost.** A dump with a policy other than `autogen` needs a flag.
 A query that names the former default policy must drop that name: the cluster has no setting for it.
 
 ## Regressions of the event's end
@@ -22,6 +22,7 @@ Another independent model's test found these in the fix above.
 
 - `End (local)` got the zone of `Start (UTC)`, and the starts' date order overrode the one that the ends proved. An end now inherits a stated zone only if its name adds no unknown word and no `local`,
   and an order only if its dates do not contradict it. Otherwise it stays text, so `Alarm end` beside `Start (UTC)` does too (`TestEventEndKeepsTheZoneAndDateOrderOfItsFile`).
+- A log that 0.6.0 had imported conflicted with itself in 1,200 ends. The comparison now converts a differing stored text as it converts the cell (`TestStoredEndInAnotherSpellingIsNoConflict`).
 
 ## Cut cells and hidden sources
 

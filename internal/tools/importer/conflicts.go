@@ -260,7 +260,7 @@ func (c *comparison) recordStored(reading *comparedReading, stored client.Readin
 	reading.isStored = true
 	reading.block.mask.add(int(reading.index))
 	value := convertStoredValue(stored.Value)
-	if !reading.isFinal || hashValue(value) == reading.valueHash { // An overwritten reading is never written, so it cannot conflict.
+	if !reading.isFinal || hashValue(value) == reading.valueHash || c.isSameEnd(reading, stored) { // An overwritten reading is never written, so it cannot conflict.
 		reading.block.EqualCount++
 		c.equalCounts[reading.position.fileIndex()]++
 		return
@@ -272,6 +272,14 @@ func (c *comparison) recordStored(reading *comparedReading, stored client.Readin
 			Message: fmt.Sprintf("%.64q at %s is stored as %.64s", stored.Labels[row.FieldLabel], stored.Time.UTC().Format(time.RFC3339Nano), value),
 		})
 	}
+}
+
+// isSameEnd reports whether reading is the end of an event, and stored is another spelling of that time.
+func (c *comparison) isSameEnd(reading *comparedReading, stored client.Reading) bool {
+	text, isString := stored.Value.(string)
+	return isString && slices.ContainsFunc(
+		c.files[reading.position.fileIndex()].ListTimeSpellings(stored.Labels[row.FieldLabel], []byte(text), reading.timestamp),
+		func(spelling row.Value) bool { return hashValue(spelling) == reading.valueHash })
 }
 
 func (c *comparison) newConflictError(detail string) error {

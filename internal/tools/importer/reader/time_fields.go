@@ -89,11 +89,35 @@ func (c *column) convertTimeField(value row.Value, start int64) (row.Value, erro
 	if _, err := time.Parse(time.RFC3339, string(value.Text)); err == nil {
 		return value, nil
 	}
-	if candidates, err := c.times.parseText(value.Text); err == nil {
-		moment := time.Unix(0, c.times.selectFieldTime(candidates, start)).In(cmp.Or(c.times.zone, time.UTC))
-		return row.StringValue(moment.AppendFormat(nil, time.RFC3339Nano)), nil
+	if converted, err := c.times.formatFieldTime(value.Text, start); err == nil {
+		return converted, nil
 	}
 	return value, nil
+}
+
+// ListTimeSpellings returns the texts that the file's row at start has for field if its cell denotes the same time as text.
+// It returns nil unless field is the end of an event. Earlier releases and --strings store the cell itself.
+func (f *File) ListTimeSpellings(field string, text []byte, start int64) (spellings []row.Value) {
+	if f.table == nil {
+		return nil
+	}
+	for index := range f.table.columns {
+		c := &f.table.columns[index]
+		if c.times == nil || c.times.isLocal || field != c.name && (f.table.fieldColumn < 0 || !strings.HasSuffix(field, c.name)) {
+			continue
+		}
+		if spelling, err := c.times.formatFieldTime(text, start); err == nil {
+			spellings = append(spellings, spelling)
+		}
+	}
+	return spellings
+}
+
+// formatFieldTime converts text to RFC 3339 in the zone of f.
+func (f *timeFormat) formatFieldTime(text []byte, start int64) (row.Value, error) {
+	candidates, err := f.parseText(text)
+	moment := time.Unix(0, f.selectFieldTime(candidates, start)).In(cmp.Or(f.zone, time.UTC))
+	return row.StringValue(moment.AppendFormat(nil, time.RFC3339Nano)), err
 }
 
 // selectFieldTime takes the first instant of a repeated hour from start on, unless the flag asks for the later one.
