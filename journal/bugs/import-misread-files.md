@@ -32,6 +32,8 @@ So no rule can be right for every file, and asking always would cost ordinary fi
 - The last cell of a file without a final line break is rejected if it is unlike all earlier cells of its column, and like the start of one (`TestLastCellIsRejectedOnlyIfItsColumnShowsACut`).
   An earlier attempt had rejected `K1` beside `K12`; the longer name must now recur, and the shorter one be new.
   Of 117 whole prefixes of three real files without their last line break, one was rejected: a `13` after 284 voltages with fractions.
+  That was a regression, and another independent model's test showed it in ordinary files, also for a last `0`. A short fraction now counts only if a trailing zero or 50 distinct values show a fixed width,
+  and a narrow number only if more digits would bring it near the earlier range. None of 201 whole files is rejected. The cost: `1834` of `1834.5` after a few values without a trailing zero is stored.
 - A column named like a field needs `--tags` if names like `a` or `T1` rotate in it, and no other column names the device (`TestFieldThatRotatesLikeSourcesNeedsTags`). Words like `Run` and `Stop` may alternate.
 - A line without a time stops the import if it has a word and a number in columns of numbers, or if the times start anew below it (`TestTitleWithoutATimeStopsTheImport`).
 

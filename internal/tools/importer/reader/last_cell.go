@@ -3,6 +3,7 @@ package reader
 import (
 	"bytes"
 	"errors"
+	"math"
 	"strings"
 )
 
@@ -11,14 +12,19 @@ var errCutCell = errors.New("the last cell may be cut: it ends the file, and ear
 // minFixedWidthRows is the number of cells from which their equal or greater width is no coincidence.
 const minFixedWidthRows = 20
 
+// minFixedFractionValues is the number of distinct cells from which a writer that omits trailing zeros would have written a shorter fraction.
+const minFixedFractionValues = 50
+
 // cutCellDetector finds a last row that ends within a value or a tag. A file without a final line break is ordinary,
 // so the last cell is suspect only if it is unlike every earlier cell of its column, and like the start of one.
 type cutCellDetector struct {
 	numberCount, fractionCount int
-	minNumberBytes             int
-	// fractionDigitCount is that of all earlier numbers, or -1 if they differ. hasPaddedFraction means that one ends like 1.50.
+	minIntegerDigitCount       int
+	minInteger, maxInteger     float64 // Of the digits before the mark.
+	// fractionDigitCount is that of all earlier numbers, or -1 if they differ. hasPaddedFraction means that one ends like 1.50 or 1.0.
 	fractionDigitCount int
 	hasPaddedFraction  bool
+	distinctFractions  map[string]bool // The first minFixedFractionValues cells with a fraction.
 	countByText        map[string]*int // Of the first maxTrackedValues cells without a fraction.
 }
 
@@ -32,6 +38,17 @@ func splitFraction(text []byte) (fraction []byte, hasMark, isNumber bool) {
 	return rest[1:], hasMark, hasMark && len(bytes.TrimLeft(rest[1:], digitCharacters)) == 0
 }
 
+// parseIntegerPart returns the value and the number of the digits before the mark of a number, without its sign.
+func parseIntegerPart(text []byte) (value float64, digitCount int) {
+	for _, character := range bytes.TrimPrefix(text, []byte("-")) {
+		if character < '0' || character > '9' {
+			break
+		}
+		value, digitCount = 10*value+float64(character-'0'), digitCount+1
+	}
+	return value, digitCount
+}
+
 // addCell takes the last cell of a row that a line break follows.
 func (d *cutCellDetector) addCell(text []byte) {
 	if _, isMissing := lookUpMissing(text); isMissing {
@@ -39,16 +56,22 @@ func (d *cutCellDetector) addCell(text []byte) {
 	}
 	fraction, hasMark, isNumber := splitFraction(text)
 	if isNumber {
+		integer, digitCount := parseIntegerPart(text)
 		if d.numberCount++; d.numberCount == 1 {
-			d.minNumberBytes, d.fractionDigitCount = len(text), len(fraction)
+			d.minInteger, d.minIntegerDigitCount, d.fractionDigitCount = integer, digitCount, len(fraction)
 		} else if d.fractionDigitCount != len(fraction) {
 			d.fractionDigitCount = -1
 		}
-		d.minNumberBytes = min(d.minNumberBytes, len(text))
-		d.hasPaddedFraction = d.hasPaddedFraction || len(fraction) > 1 && fraction[len(fraction)-1] == '0'
+		d.minInteger, d.maxInteger, d.minIntegerDigitCount = min(d.minInteger, integer), max(d.maxInteger, integer), min(d.minIntegerDigitCount, digitCount)
+		d.hasPaddedFraction = d.hasPaddedFraction || len(fraction) > 0 && fraction[len(fraction)-1] == '0'
 	}
 	if isNumber && hasMark {
-		d.fractionCount++
+		if d.fractionCount++; d.distinctFractions == nil {
+			d.distinctFractions = map[string]bool{}
+		}
+		if len(d.distinctFractions) < minFixedFractionValues {
+			d.distinctFractions[string(text)] = true
+		}
 	} else if count := d.countByText[string(text)]; count != nil {
 		*count++
 	} else if len(d.countByText) < maxTrackedValues {
@@ -59,18 +82,48 @@ func (d *cutCellDetector) addCell(text []byte) {
 	}
 }
 
+// lacksIntegerDigits reports whether the number text is narrower than every earlier one, and would be near their range with more digits.
+func (d *cutCellDetector) lacksIntegerDigits(text []byte) bool {
+	integer, digitCount := parseIntegerPart(text)
+	if digitCount >= d.minIntegerDigitCount {
+		return false
+	}
+	margin := min(integer, 1) // In units of the last digit, so 183 may start a successor of 1820. 0 starts only a number with leading zeros.
+	for scale := math.Pow10(d.minIntegerDigitCount - digitCount); (integer-margin)*scale <= d.maxInteger; scale *= 10 {
+		if (integer+1+margin)*scale > d.minInteger {
+			return true
+		}
+		if integer == 0 {
+			break
+		}
+	}
+	return false
+}
+
+// lacksFractionDigits reports whether the number text has a shorter fraction than a writer with a fixed width gives it.
+// Many writers omit trailing zeros, and some omit only those of 0.
+func (d *cutCellDetector) lacksFractionDigits(text, fraction []byte) bool {
+	if string(text) == "0" && d.minInteger > 0 {
+		return false
+	}
+	isFixed := d.fractionDigitCount > 0 && (d.hasPaddedFraction || len(d.distinctFractions) == minFixedFractionValues)
+	return isFixed && len(fraction) < d.fractionDigitCount || d.hasPaddedFraction && len(fraction) == 0
+}
+
 // isCut judges the unquoted cell with which the file ends.
 func (d *cutCellDetector) isCut(text []byte) bool {
 	if _, isMissing := lookUpMissing(text); isMissing || d.countByText[string(text)] != nil {
 		return false
 	}
 	fraction, hasMark, isNumber := splitFraction(text)
-	switch hasManyNumbers := d.numberCount >= minFixedWidthRows; {
+	switch {
+	case isNumber && hasMark && len(fraction) == 0:
+		return true
 	case isNumber && d.fractionCount > 0 && d.fractionCount == d.numberCount:
-		return len(fraction) == 0 || len(fraction) < d.fractionDigitCount && (d.hasPaddedFraction || hasManyNumbers)
+		return d.lacksFractionDigits(text, fraction) || !hasMark && d.lacksIntegerDigits(text)
 	case isNumber && (hasMark || d.fractionCount > 0):
-		return hasMark && len(fraction) == 0
-	case isNumber && hasManyNumbers && len(text) < d.minNumberBytes:
+		return false
+	case isNumber && d.numberCount >= minFixedWidthRows && d.lacksIntegerDigits(text):
 		return true
 	case isNumber && 2*len(d.countByText) > d.numberCount: // Measured integers seldom recur, unlike the numbers of sources.
 		return false
