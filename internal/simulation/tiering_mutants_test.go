@@ -45,7 +45,7 @@ var tieringMutants = []mutant{
 		{"storage/store/manifest/listings.go", "return !IsOfCluster(listing, clusterID)", "return false"},
 	}},
 	{"replaced object has no grace period", "simulation.TestReplacedObjectStaysForTheGracePeriod", false, []substitution{
-		{"storage/store/tiering/collect.go", "c.findReplacement(ordinal).UploadSeconds < c.now.Add(-c.settings.Grace).Unix()", "ordinal >= 0"},
+		{"storage/store/tiering/collect.go", "c.getUploadSeconds(c.findReplacement(ordinal)) < c.now.Add(-c.settings.Grace).Unix()", "ordinal >= 0"},
 	}},
 	{"deletion ignores an absent member", "simulation.TestSurvivorOfAForcedRecoveryFindsItsObjects", false, []substitution{
 		{"replication/replica/tiering.go", "answerCount == len(peers)", "answerCount <= len(peers)"},

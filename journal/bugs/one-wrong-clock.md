@@ -14,7 +14,7 @@
 
 **Fix.** `cluster/clock` keeps two bounds of the true time from a majority of the metadata group's clocks, and advances them with the monotonic clock.
 A grace period or an overlap starts at the upper bound, and has ended once the lower one is past it. Queries, lines without a timestamp and the stores use the node's clock, clamped to the bounds.
-`status` names a node that is over a minute outside them. A delay ends if the time steps to before its start, and a segment with a flush time in the future is due.
+`status` names a node that is over a minute outside them. A delay ends if the time steps to before its start, and a segment with a flush time in the future is due ([since corrected](cluster-time-regressions.md)).
 The last two rules also cover a single node, and a majority of wrong clocks.
 
 **Rejected.** Retention's agreed time, the earliest of a majority within an hour: with one node down, a clock that is 50 minutes behind would have moved the `now` of correct nodes.
@@ -26,4 +26,4 @@ Refusing queries at a node with a wrong clock: the right time is known, so the a
 `token rotate` with an overlap fails while the clocks have no majority.
 
 **Tests.** Package `cluster/clock`, `TestOverlapFollowsTheMajorityOfClocks`, `TestClocksWithoutAMajorityNeitherStartNorEndAnOverlap`, `TestWrongClockShortensNoGracePeriod`,
-`TestFailedJobIsRepeatedAfterTheClockStepsBackward`, `TestSegmentFromAFutureClockIsUploaded` and `TestStatusNamesTheNodeWithAWrongClock`.
+`TestFailedJobIsRepeatedAfterTheClockStepsBackward`, `TestSegmentWithAFutureFlushTimeIsUploadedWithItsSuccessor` and `TestStatusNamesTheNodeWithAWrongClock`.

@@ -22,7 +22,7 @@ const (
 	Tolerance = time.Minute
 	// refreshInterval applies while the node's clock agrees with both bounds.
 	refreshInterval = time.Minute
-	// maxReadingError covers the whole seconds of a Reader, and its latency.
+	// maxReadingError covers the latency of a Reader, and the whole seconds of release 0.6.0.
 	maxReadingError = time.Second + readTimeout
 )
 
@@ -165,11 +165,13 @@ func (c *Clock) refreshSample(ctx context.Context) error {
 		next := &sample{local, local.Round(0), clocks[len(clocks)-majority], clocks[majority-1], slices.Contains(nodes, c.config.GetNodeID())}
 		// The previous bounds stay if they lie within the new ones. So the error of a reading does not move
 		// a corrected time backward, and the loss of a correct clock does not let a wrong one count again.
+		// Latency only makes a reading early, so a later lower bound is more exact, and replaces the previous one.
 		if previous := c.sample.Load(); previous != nil {
 			elapsed := local.Sub(previous.localTime)
 			earliest, latest := previous.earliest.Add(elapsed), previous.latest.Add(elapsed)
 			if max(next.earliest.Sub(earliest), latest.Sub(next.latest)) <= maxReadingError {
-				next.earliest, next.latest = earliest, latest
+				next.earliest = slices.MaxFunc([]time.Time{earliest, next.earliest}, time.Time.Compare)
+				next.latest = slices.MaxFunc([]time.Time{latest, next.earliest}, time.Time.Compare)
 			}
 		}
 		c.sample.Store(next)

@@ -1,7 +1,9 @@
 package clock
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -82,5 +84,30 @@ func TestStepOfTheOwnClockIsIgnoredUntilAMajorityFollows(t *testing.T) {
 		requireOffset(-day)
 		nodeOffsets[2] = 0
 		requireOffset(0)
+	})
+}
+
+func TestReplyHasOptionalNanoseconds(t *testing.T) {
+	reply := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, 7), 9)
+	for length, expected := range map[int]time.Time{0: {}, 8: time.Unix(7, 0), 12: {}, 16: time.Unix(7, 9)} {
+		if actual, err := decodeTime(bytes.NewReader(reply[:length])); !actual.Equal(expected) || (err != nil) != expected.IsZero() {
+			t.Errorf("decodeTime of %d bytes = %v, %v; expected %v", length, actual, err, expected)
+		}
+	}
+}
+
+func TestCorrectedTimeFollowsTheReadingWithTheLeastLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeOffsets := offsets{1: 0}
+		c := newTestClock(nodeOffsets)
+		for _, latency := range []time.Duration{time.Second, 0, time.Second} {
+			nodeOffsets[2], nodeOffsets[3] = -day-latency, -day-latency
+			if err := c.refreshSample(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if offset := time.Until(c.Now()); offset != -day {
+			t.Errorf("the offset of Now is %v; expected %v", offset, -day)
+		}
 	})
 }

@@ -3,6 +3,8 @@ package clock
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -23,7 +25,8 @@ type Reader func(context.Context, topology.NodeID) (time.Time, error)
 // Serve lets peers read this node's uncorrected clock, and returns a reader of any node's.
 func Serve(peers *transport.Transport) Reader {
 	peers.Handle(clockPath, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		_ = binary.Write(response, binary.LittleEndian, time.Now().Unix()) // The caller detects a truncated reply.
+		now := time.Now()
+		_ = binary.Write(response, binary.LittleEndian, [2]int64{now.Unix(), int64(now.Nanosecond())}) // The caller detects a truncated reply.
 	}))
 	return func(ctx context.Context, node topology.NodeID) (time.Time, error) {
 		reply, err := peers.Call(ctx, node, clockPath, nil)
@@ -31,10 +34,20 @@ func Serve(peers *transport.Transport) Reader {
 			return time.Time{}, err
 		}
 		defer reply.Close()
-		var seconds int64
-		err = binary.Read(reply, binary.LittleEndian, &seconds)
-		return time.Unix(seconds, 0), err
+		return decodeTime(reply)
 	}
+}
+
+// decodeTime reads Unix seconds and nanoseconds. Release 0.6.0 sends and reads only the seconds.
+func decodeTime(reply io.Reader) (time.Time, error) {
+	var seconds, nanoseconds int64
+	if err := binary.Read(reply, binary.LittleEndian, &seconds); err != nil {
+		return time.Time{}, err
+	}
+	if err := binary.Read(reply, binary.LittleEndian, &nanoseconds); err != nil && !errors.Is(err, io.EOF) {
+		return time.Time{}, err
+	}
+	return time.Unix(seconds, nanoseconds), nil
 }
 
 // ReadAll returns the clocks of the nodes that answer, in ascending order. Each has advanced by the time since its answer.
@@ -53,8 +66,8 @@ func (read Reader) ReadAll(ctx context.Context, nodes []topology.NodeID) []time.
 	calls.Wait()
 	var clocks []time.Time
 	for _, answer := range answers {
-		if !answer.receiveTime.IsZero() { // Like the clocks, the advance has whole seconds.
-			clocks = append(clocks, answer.clock.Add(time.Since(answer.receiveTime).Truncate(time.Second)))
+		if !answer.receiveTime.IsZero() {
+			clocks = append(clocks, answer.clock.Add(time.Since(answer.receiveTime)))
 		}
 	}
 	slices.SortFunc(clocks, time.Time.Compare)

@@ -16,6 +16,9 @@ const maxClockSkew = time.Hour
 // beyond a correct clock, or hold it back by more than maxClockSkew.
 func readAgreedTime(ctx context.Context, nodes []topology.NodeID, readClock clock.Reader) (time.Time, error) {
 	clocks := readClock.ReadAll(ctx, nodes)
+	for index := range clocks {
+		clocks[index] = clocks[index].Truncate(time.Second)
+	}
 	majority := len(nodes)/2 + 1
 	for first := len(clocks) - majority; first >= 0; first-- {
 		if clocks[first+majority-1].Sub(clocks[first]) <= maxClockSkew {

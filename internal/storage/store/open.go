@@ -78,7 +78,7 @@ func (s *Store) loadCatalog(byFirst []*manifest.Segment, dropped series.Set) err
 
 // readMetadata loads the segment's recent batch IDs, and returns its tombstones.
 func (s *Store) readMetadata(stored *manifest.Segment) ([]*segment.Tombstone, error) {
-	span, err := s.shared.recent.LoadSegment(stored.File, stored.FlushSeconds)
+	span, err := s.shared.recent.LoadSegment(stored.File, stored.FlushSeconds, s.shared.options.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -48,6 +48,8 @@ type SharedOptions struct {
 	Objects     objectstore.Store
 	DiskID      uint64 // See tiering.Node.
 	DiskSeconds int64  // See tiering.Node.
+	// MonotonicNow measures periods in memory, which a correction of Now must not end. Default: Now.
+	MonotonicNow func() time.Time
 	// GetTimeBounds is that of tiering.Node. Default: both bounds are Now.
 	GetTimeBounds func() (earliest, latest time.Time, isKnown bool)
 	// PrefetchesObjects lets readers fetch objects ahead, on goroutines of their own.
@@ -137,6 +139,9 @@ func NewShared(options SharedOptions) *Shared {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
+	if options.MonotonicNow == nil {
+		options.MonotonicNow = options.Now
+	}
 	if options.GetTimeBounds == nil {
 		options.GetTimeBounds = func() (_, _ time.Time, _ bool) { return options.Now(), options.Now(), true }
 	}
@@ -160,7 +165,7 @@ func NewShared(options SharedOptions) *Shared {
 		nameOrders:    latest.NewNameOrderCache(options.Memory),
 		options:       options,
 		cache:         segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, DefaultMaxOpenFiles)),
-		windowOptions: window.NewOptions(options.Memory, options.Now),
+		windowOptions: window.NewOptions(options.Memory, options.MonotonicNow),
 	}
 	// No class is charged for idle workspaces, so on a small node they must be small.
 	idleBytes := int(min(maxIdleBytes, options.Memory.LimitBytes(memory.Maintenance)/2))
@@ -169,7 +174,7 @@ func NewShared(options SharedOptions) *Shared {
 	shared.tiering.DiskSeconds = options.DiskSeconds
 	shared.tiering.GetTimeBounds = options.GetTimeBounds
 	shared.cache.UseObjectStore(options.Objects, options.PrefetchesObjects)
-	shared.recent = dedup.NewRecentTable(options.Now, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)
+	shared.recent = dedup.NewRecentTable(options.MonotonicNow, options.Memory, options.Memory.LimitBytes(memory.Series)/recentBatchesDivisor)
 	return shared
 }
 

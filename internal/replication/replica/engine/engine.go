@@ -123,7 +123,7 @@ func Start(config Config) (*Engine, error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
 		shared: store.NewShared(store.SharedOptions{
-			Memory: config.Memory, Queue: config.Queue, Now: config.Now, GetTimeBounds: config.GetTimeBounds, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
+			Memory: config.Memory, Queue: config.Queue, Now: config.Now, MonotonicNow: time.Now, GetTimeBounds: config.GetTimeBounds, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
 			MaxOpenFiles: computeMaxOpenFiles(), Disk: config.Disk, HasCompleteOmissions: config.HasCompleteOmissions,
 			ClusterID: config.ClusterID, Objects: config.Objects, DiskID: identifyDisk(config.Machine, config.Directory), PrefetchesObjects: true,
 			DiskSeconds: config.DiskSeconds,

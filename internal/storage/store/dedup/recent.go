@@ -72,6 +72,7 @@ func (s Span) Join(other Span) Span {
 var EmptySpan = Span{firstGeneration: ^uint64(0) - 1}
 
 // NewRecentTable returns the table of a node. It charges at most limitBytes to the class memory.Series of budget.
+// now measures the generations, and must be monotonic.
 func NewRecentTable(now func() time.Time, budget *memory.Budget, limitBytes int64) *RecentTable {
 	return &RecentTable{
 		now: now, generation: 1, generationStart: now(), current: map[uint64]recentBatch{},
@@ -252,10 +253,10 @@ func IsRecent(flushSeconds int64, now time.Time) bool {
 	return now.Sub(time.Unix(flushSeconds+1, 0)) < RecentPeriod
 }
 
-// LoadSegment adds the IDs of a recent segment to the table, and returns the segment's span. It evicts no ID to make
+// LoadSegment adds the IDs of a segment that is recent at now to the table, and returns the segment's span. It evicts no ID to make
 // room, and so takes bounded time. If it leaves an ID out, it returns the zero Span.
-func (r *RecentTable) LoadSegment(file *segment.File, flushSeconds int64) (Span, error) {
-	if !file.HasBatchIDs || !IsRecent(flushSeconds, r.now()) {
+func (r *RecentTable) LoadSegment(file *segment.File, flushSeconds int64, now time.Time) (Span, error) {
+	if !file.HasBatchIDs || !IsRecent(flushSeconds, now) {
 		return Span{}, nil
 	}
 	var reader segment.Reader

@@ -39,12 +39,15 @@ func (w *Worker) choosePeerDisksJob(request Request) job {
 
 // isOfOtherDisks reports whether list may be of a group that has none of our disks. A list from before topology.Format7 names none.
 // It is ours if one of ours has published it, or has existed since before its newest upload, which the disks of a later copy have not.
+// An upload time in the future proves nothing.
 func (c *collection) isOfOtherDisks(list *publishedList) bool {
 	if len(list.diskIDs) > 0 {
 		return !slices.ContainsFunc(list.diskIDs, c.isOwnDisk)
 	}
 	return len(list.history) > 0 && list.publisherDiskID != c.Node.DiskID && !c.isOwnDisk(list.publisherDiskID) &&
-		!slices.ContainsFunc(list.history, func(listing *segment.Listing) bool { return listing.UploadSeconds >= c.oldestDiskSeconds })
+		!slices.ContainsFunc(list.history, func(listing *segment.Listing) bool {
+			return c.oldestDiskSeconds <= listing.UploadSeconds && listing.UploadSeconds <= c.latestTime.Unix()
+		})
 }
 
 // inheritDisks adds the disks of each list that has one of ours.

@@ -133,6 +133,7 @@ func (c *collection) collectDirectories(ctx context.Context) (err error) {
 		c.ordinals[name], hasListedObject[directory] = ordinal, hasListedObject[directory] || c.current.Objects.FindListing(listing.URL) != nil
 	}
 	c.directories = slices.Sorted(maps.Keys(hasListedObject))
+	c.updateUploadLimits()
 	c.oldestDiskSeconds = c.Node.DiskSeconds
 	if c.allowsFormat7() {
 		if c.tombstones, err = listReflectedTombstones(c.current); err != nil {
@@ -252,17 +253,20 @@ func (c *collection) publishList(ctx context.Context, scan *directoryScan) (err 
 
 // isUnused reports whether rules 1, 4 and 5 let an object be deleted.
 func (c *collection) isUnused(name objectName) bool {
+	ordinal, wasListed := c.ordinals[name.String()]
+	if wasListed {
+		name.expirySeconds = c.limitExpiry(name.expirySeconds, c.history[ordinal])
+	}
 	if name.expirySeconds >= c.now.Unix() {
 		return false
 	}
-	ordinal, wasListed := c.ordinals[name.String()]
 	if !wasListed {
 		return name.term <= c.request.Term && consensus.EpochOf(name.term) == consensus.EpochOf(c.request.Term)
 	}
 	if c.current.Objects.FindListing(c.history[ordinal].URL) != nil {
 		return false
 	}
-	return c.findReplacement(ordinal).UploadSeconds < c.now.Add(-c.settings.Grace).Unix()
+	return c.getUploadSeconds(c.findReplacement(ordinal)) < c.now.Add(-c.settings.Grace).Unix()
 }
 
 // findReplacement returns the listing that has completed the replacement of the one at ordinal, which is no longer in the list.

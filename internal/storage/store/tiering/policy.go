@@ -20,10 +20,20 @@ const (
 	minPartialBytes = 16 << 10
 )
 
-// isOlder is also true for a flush time in the future. The age of that segment is unknown, and it would block all later ones.
-func (w *Worker) isOlder(stored *manifest.Segment, age time.Duration) bool {
-	elapsed := w.Now().Sub(time.Unix(stored.FlushSeconds, 0))
-	return elapsed >= age || elapsed < -clockSkewMargin
+// isOlder reports whether stored was flushed at least age ago. A flush time in the future does not show which clock was wrong.
+// That segment is at least as old as the next one with a plausible flush time, so it blocks no later upload.
+func (w *Worker) isOlder(current *manifest.Version, stored *manifest.Segment, age time.Duration) bool {
+	now := w.Now()
+	isPlausible := func(flushed *manifest.Segment) bool { return flushed.FlushSeconds <= now.Add(clockSkewMargin).Unix() }
+	if !isPlausible(stored) {
+		later := current.Segments[current.FindRankAfter(stored.Last.Index):]
+		rank := slices.IndexFunc(later, isPlausible)
+		if rank < 0 {
+			return false
+		}
+		stored = later[rank]
+	}
+	return now.Sub(time.Unix(stored.FlushSeconds, 0)) >= age
 }
 
 // planUpload returns the oldest neighbors that the list does not cover, and that make an object now, or nil.
@@ -38,7 +48,7 @@ func (w *Worker) planUpload(current *manifest.Version, request Request, settings
 		return !stored.IsStub() && !stored.Damaged() && !covered.Covers(stored.Range())
 	}
 	isDue := func(stored *manifest.Segment) bool {
-		return stored.First <= request.ForcedIndex || w.isOlder(stored, settings.After)
+		return stored.First <= request.ForcedIndex || w.isOlder(current, stored, settings.After)
 	}
 	start := slices.IndexFunc(current.Segments, isUnlisted)
 	if start < 0 || !isDue(current.Segments[start]) {
@@ -67,7 +77,7 @@ func (w *Worker) planUpload(current *manifest.Version, request Request, settings
 		return nil
 	}
 	shareBytes := w.Versions.Disk.Measure()[diskspace.Optional] / int64(spareDivisor*max(request.ReplicaCount, 1))
-	if sizeBytes >= min(w.Policy.FullBytes(), max(shareBytes, minPartialBytes)) || w.isOlder(rest[0], settings.After+maxPartialDelay) {
+	if sizeBytes >= min(w.Policy.FullBytes(), max(shareBytes, minPartialBytes)) || w.isOlder(current, rest[0], settings.After+maxPartialDelay) {
 		return inputs
 	}
 	return nil

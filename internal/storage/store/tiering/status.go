@@ -35,7 +35,7 @@ func (w *Worker) Describe(current *manifest.Version) Status {
 	for _, stored := range current.Segments {
 		if stored.IsStub() {
 			status.StubBytes += stored.Size
-		} else if w.isBacklog(stored) {
+		} else if w.isBacklog(current, stored) {
 			status.BacklogBytes += stored.Size
 		}
 		if fault := stored.ObjectFault(); fault != nil {
@@ -72,16 +72,16 @@ func formatDeletionFlags(current *manifest.Version, times row.TimeRange) (flags 
 	return flags
 }
 
-func (w *Worker) isBacklog(stored *manifest.Segment) bool {
+func (w *Worker) isBacklog(current *manifest.Version, stored *manifest.Segment) bool {
 	settings := w.Node.Settings()
-	return settings.Location != "" && !stored.IsStub() && stored.ReadingCount > 0 && w.isOlder(stored, settings.After)
+	return settings.Location != "" && !stored.IsStub() && stored.ReadingCount > 0 && w.isOlder(current, stored, settings.After)
 }
 
 // FindBacklogIndex returns the last index of the segments in Status.BacklogBytes that start by limit, or 0. Objects that cover
 // the log through it let this replica drop them.
 func (w *Worker) FindBacklogIndex(current *manifest.Version, limit topology.LogIndex) (index topology.LogIndex) {
 	for _, stored := range current.Segments {
-		if stored.First <= limit && w.isBacklog(stored) {
+		if stored.First <= limit && w.isBacklog(current, stored) {
 			index = stored.Last.Index
 		}
 	}

@@ -105,10 +105,11 @@ type Worker struct {
 	collectSettings        Settings
 	collectTerm            topology.Term
 	collectPeers           []topology.ReplicaID
-	published              map[string]publication // By directory.
-	ownDiskIDs             []uint64               // Ascending. See collection.
-	peerCallTime           time.Time              // The end of the last job of choosePeerDisksJob.
-	reportTime             time.Time              // Of the last logged list of another history.
+	published              map[string]publication      // By directory.
+	ownDiskIDs             []uint64                    // Ascending. See collection.
+	peerCallTime           time.Time                   // The end of the last job of choosePeerDisksJob.
+	uploadLimits           map[topology.LogIndex]int64 // By listing. See collection.updateUploadLimits.
+	reportTime             time.Time                   // Of the last logged list of another history.
 }
 
 // failure is the last error of a job, which is known by the URL of its input or else by its name.
