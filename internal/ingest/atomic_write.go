@@ -73,11 +73,11 @@ func (r *requestState) checkParts(parts []replica.Part, refusals *[]replica.Part
 		switch check := &checks[index]; check.Outcome {
 		case replica.SeriesLimit, replica.Expired, replica.Omitted:
 			*refusals = append(*refusals, *check)
-		case replica.Absent:
+		case replica.Absent, replica.Committed: // A part commits with only omissions too, so Committed does not prove a stored row.
 			if len(r.findState(check).omittedLines) > 0 {
 				*refusals = append(*refusals, *check)
 			}
-		case replica.Committed, replica.Conflict, replica.Invalid: // The write gets the same answer, and appends nothing.
+		case replica.Conflict, replica.Invalid: // The write gets the same answer, and appends nothing.
 		default:
 			r.observeEpoch(check)
 			if !r.revisePart(check) {
@@ -104,11 +104,8 @@ func (r *requestState) rejectUnlessStored(parts, refusals []replica.Part) error 
 		_, _ = r.lookUpBatchID() // A command without rows frees the series that a check holds. Otherwise they expire.
 	}
 	for index := range refusals {
-		if refusal := &refusals[index]; refusal.Outcome == replica.Absent {
-			r.reportOmittedLines(refusal)
-		} else {
-			r.rejectRefusedRows(refusal)
-		}
+		r.reportOmittedLines(&refusals[index])
+		r.rejectRefusedRows(&refusals[index])
 	}
 	return errLinesRejected
 }

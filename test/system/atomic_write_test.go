@@ -44,6 +44,13 @@ func TestLimitsStoreNothingWithoutAcceptPartial(t *testing.T) {
 		requireAnswer(batchID, body, http.StatusBadRequest, "nothing was stored")
 		requireValues(t, cluster, node, "speed", 5, 0)
 	}
+	// The shard of a refused turbine may have no other line. It then answers Committed to a retry, which is still a refusal.
+	for mast := 1; mast <= 5; mast++ {
+		body := formatFarmLines("south", 10+mast, 11+mast, 1) + fmt.Sprintf("mast%d speed=1i 1\n", mast)
+		for range 2 {
+			requireAnswer(fmt.Sprint("omissions", mast), body, http.StatusBadRequest, "nothing was stored, because accept_partial is false; line 1")
+		}
+	}
 	// An attempt without the parameter shows what the shards have recorded.
 	refused := formatValidLines("1i") + wideLine + " 1\n"
 	requireAnswer("recorded", refused, http.StatusBadRequest, "nothing was stored")
