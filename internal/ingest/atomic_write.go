@@ -35,6 +35,7 @@ func (r *requestState) checkLimits() error {
 			count++
 		}
 		if err := r.checkParts(remaining[:count], &refusals); err != nil {
+			_, _ = r.lookUpBatchID() // It frees the series that the other checks hold, for which another request may be waiting.
 			return err
 		}
 		if remaining = remaining[count:]; len(remaining) > 0 {

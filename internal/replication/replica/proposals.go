@@ -278,7 +278,7 @@ func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHea
 		return
 	}
 	if header.HasNamedRows {
-		isAdmitted := h.seriesMemory.admitSeries(g, p, header.Key, rows)
+		isAdmitted := h.seriesMemory.admitSeries(g, p, header, rows)
 		if !isAdmitted {
 			return
 		}

@@ -14,6 +14,9 @@ import (
 // seriesCheckTicks exceeds the timeout of a write request.
 const seriesCheckTicks = 4 * ticksPerSecond
 
+// stalledCheckTicks is the age from which a hold may be part of a deadlock.
+const stalledCheckTicks = ticksPerSecond / 2
+
 // seriesCheck is the room that is held for one part.
 type seriesCheck struct {
 	shard    topology.ShardID
@@ -38,6 +41,25 @@ func (s *seriesMemory) releaseCheck(g *group, key row.BatchKey) {
 			return check.shard == g.shard && check.key == key || s.now >= check.expiry
 		})
 	}
+}
+
+// findHeldBytes returns the memory that is held for the part with key.
+func (s *seriesMemory) findHeldBytes(g *group, key row.BatchKey) (heldBytes int64, isHeld bool) {
+	for _, check := range s.checks {
+		if check.shard == g.shard && check.key == key && s.now < check.expiry {
+			return check.reserved.SizeBytes, true
+		}
+	}
+	return 0, false
+}
+
+// mayDeadlock reports whether the check with key must fail instead of waiting. Two requests can each hold room on one node
+// and wait for the other's on another, so a check waits for a stalled hold only if that request has a lower hash than its own.
+func (s *seriesMemory) mayDeadlock(key row.BatchKey) bool {
+	return slices.ContainsFunc(s.checks, func(check seriesCheck) bool {
+		isStalled := s.now < check.expiry && s.now+seriesCheckTicks >= check.expiry+stalledCheckTicks
+		return isStalled && check.key.ID^check.key.Content > key.ID^key.Content
+	})
 }
 
 // sumChecks returns the room in g that is held for the other parts of the request with key, and for other requests.

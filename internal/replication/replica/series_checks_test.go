@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"math"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
@@ -49,4 +51,25 @@ func TestCheckIsRefusedForTheRoomOfItsOwnRequest(t *testing.T) {
 	key := sharding.Destination{Generation: 1}.DeriveBatchKey(row.BatchKey{ID: 1})
 	row.PutBatchHeader(second, row.BatchHeader{Key: key, HasNamedRows: true, IsLookup: true})
 	m.requireRefusedRows(second, SeriesLimit, 0)
+}
+
+func TestCheckedPartIsAdmittedAfterAnotherLeaderFillsTheMemory(t *testing.T) {
+	m := newHostMesh(t)
+	m.requireRefusedRows(encodeNewSeries(1, true, "checked"), Absent)
+	m.nodes[leaderNode].seriesMemory.reports = map[topology.NodeID]seriesReport{leaderNode: {freeBytes: 0, expiry: math.MaxUint64}}
+	m.requireRefusedRows(encodeNewSeries(2, false, "unchecked"), SeriesLimit, 0)
+	m.requireRefusedRows(encodeNewSeries(1, false, "checked"), Committed)
+	m.requireRefusedRows(encodeNewSeries(1, false, "released"), SeriesLimit, 0)
+}
+
+func TestOnlyTheCheckWithTheHigherHashWaitsForAStalledHold(t *testing.T) {
+	for requestNumber, expected := range map[uint64]Outcome{1: Rejected, 3: Unknown} {
+		m := newHostMesh(t)
+		m.nodes[leaderNode].options.SeriesLimitPerShard = 2
+		m.requireRefusedRows(encodeNewSeries(2, true, "checked"), Absent)
+		rival := m.startCommand(originNode, encodeNewSeries(requestNumber, true, "rival"))
+		if m.runTicks(int(seriesCheckTicks / 2)); rival.Outcome != expected {
+			t.Errorf("request %d has the outcome %d (%s), expected %d", requestNumber, rival.Outcome, rival.Reason, expected)
+		}
+	}
 }

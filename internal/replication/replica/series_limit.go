@@ -77,7 +77,7 @@ func (s *seriesMemory) findSeriesBudget(g *group) store.SeriesBudget {
 }
 
 // admitSeries reports whether all series that rows define fit, and sets p.reservedBytes. Otherwise it answers p.
-func (s *seriesMemory) admitSeries(g *group, p *proposal, key row.BatchKey, rows []byte) bool {
+func (s *seriesMemory) admitSeries(g *group, p *proposal, header row.BatchHeader, rows []byte) bool {
 	if g.shard == topology.MetadataShard {
 		return true
 	}
@@ -85,12 +85,17 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, key row.BatchKey, rows
 		s.countExpiredSeries(g)
 	}
 	budget := s.findSeriesBudget(g)
-	ownChecks, otherChecks := s.sumChecks(g, key)
+	ownChecks, otherChecks := s.sumChecks(g, header.Key)
 	budget.SizeBytes -= ownChecks.SizeBytes
 	budget.SeriesCount -= ownChecks.SeriesCount
 	unreserved := budget
 	unreserved.SizeBytes -= s.reservedBytes + otherChecks.SizeBytes
 	unreserved.SeriesCount -= g.reservedSeriesCount + otherChecks.SeriesCount
+	// Leaders on other nodes do not know of the hold, and may have filled the catalogs since the check.
+	if heldBytes, isHeld := s.findHeldBytes(g, header.Key); isHeld {
+		budget.SizeBytes = max(budget.SizeBytes, heldBytes)
+		unreserved.SizeBytes = max(unreserved.SizeBytes, heldBytes)
+	}
 	refusedRows, reserved := g.store.ReserveSeries(rows, unreserved)
 	if len(refusedRows) == 0 {
 		p.reservedBytes = reserved.SizeBytes
@@ -110,6 +115,9 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, key row.BatchKey, rows
 		refusedRows, _ = g.store.ReserveSeries(rows, budget)
 	}
 	switch {
+	case len(refusedRows) == 0 && header.IsLookup && s.mayDeadlock(header.Key):
+		s.answer(g, p, Rejected, []byte("another request holds the remaining room for new series"))
+		return false
 	case len(refusedRows) == 0:
 		s.answer(g, p, frame.NotReady, []byte("new series are waiting for memory, or for earlier ones to commit"))
 		return false
