@@ -1,8 +1,12 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
+	"net/http"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -75,4 +79,63 @@ func TestUnreadableObjectRefusesOnlyItsOwnReads(t *testing.T) {
 		}
 		requireAdmission(t, &b, "bad", nil, true)
 	})
+}
+
+// The reads of a bucket share one probe. Another starts only if that one hangs for probeInterval, and never for a file system.
+func TestConcurrentReadsShareOneProbe(t *testing.T) {
+	for url, expectedCounts := range map[string][]int32{"s3://bucket/": {1, 2, 3}, "file:///directory/": {1, 1, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			b, release := &newTestClient("").findReadState(url).breaker, make(chan struct{})
+			b.finish(url+"failed", 0, io.ErrNoProgress)
+			var probeCount atomic.Int32
+			for _, expectedCount := range expectedCounts {
+				for index := range 10 {
+					go func() {
+						if _, err := b.admit(t.Context(), url+strconv.Itoa(index), func() error { probeCount.Add(1); <-release; return nil }); err == nil {
+							t.Errorf("%s: a read was admitted beside the probe", url)
+						}
+					}()
+					time.Sleep(probeInterval / 20)
+				}
+				time.Sleep(probeInterval)
+				if probeCount.Load() != expectedCount {
+					t.Errorf("%s: %d probes have started, expected %d", url, probeCount.Load(), expectedCount)
+				}
+			}
+			close(release)
+			synctest.Wait()
+			requireAdmission(t, b, url+"failed", io.ErrNoProgress, true)
+			requireAdmission(t, b, url+"other", io.ErrNoProgress, true)
+		})
+	}
+}
+
+func TestCanceledReadIsNoFailure(t *testing.T) {
+	const url = "s3://bucket/object"
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	client := startBucket(t, func(_ http.ResponseWriter, request *http.Request) {
+		cancel()
+		<-request.Context().Done()
+	})
+	if err := client.ReadAt(ctx, url, make([]byte, 4), 0); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the read has the error %v, expected its cancellation", err)
+	}
+	requireAdmission(t, &client.findReadState(url).breaker, url, io.ErrNoProgress, true)
+}
+
+func TestProbeHasTheLengthOfTheRefusedRead(t *testing.T) {
+	const url = "s3://bucket/object"
+	for sizeBytes, expectedRange := range map[int]string{1: "bytes=10-10", 5000: "bytes=10-5009", 1 << 20: "bytes=10-262153"} {
+		ranges := make(chan string, 2) // The probe's, and that of the read that it admits.
+		client := startBucket(t, func(response http.ResponseWriter, request *http.Request) {
+			ranges <- request.Header.Get("Range")
+			http.ServeContent(response, request, "", time.Now(), bytes.NewReader(make([]byte, 2<<20)))
+		})
+		client.findReadState(url).breaker.finish(url, 0, io.ErrNoProgress)
+		_ = client.ReadAt(t.Context(), url, make([]byte, sizeBytes), 10) // It is refused if the probe takes longer than probeInterval.
+		if actual := <-ranges; actual != expectedRange {
+			t.Errorf("the probe for a read of %d bytes has the range %q, expected %q", sizeBytes, actual, expectedRange)
+		}
+	}
 }

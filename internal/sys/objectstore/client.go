@@ -24,6 +24,8 @@ const (
 	putStallTimeout = 30 * time.Second
 	// maxLocationBytes bounds a location, which each listing repeats.
 	maxLocationBytes = 256
+	// maxProbeBytes bounds the memory of overlapping probes, and lets one end within maxReadStallTimeout on a slow link.
+	maxProbeBytes = 256 << 10
 )
 
 // Config describes how a node reaches S3-compatible storage. The credentials come from its environment.
@@ -206,7 +208,7 @@ func (w watchedWriter) Write(data []byte) (int, error) {
 // ReadAt implements Store.
 func (c *Client) ReadAt(ctx context.Context, url string, dst []byte, offset int64) error {
 	state := c.findReadState(url)
-	successCount, err := state.breaker.admit(ctx, url, func() error { return c.probeObject(url, offset) })
+	successCount, err := state.breaker.admit(ctx, url, func() error { return c.probeObject(url, offset, len(dst)) })
 	if err != nil {
 		c.failures.WithLabelValues("read").Inc()
 		return err
@@ -227,8 +229,9 @@ func isAnswer(err error) bool {
 	return err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrPermission) || s3.IsRefusal(err)
 }
 
-// probeObject reads the byte at offset, and returns nil if the store answers.
-func (c *Client) probeObject(url string, offset int64) error {
+// probeObject repeats a refused read of sizeBytes, and returns nil if the store answers. One byte would not do, since a network
+// with a wrong MTU delivers small responses and stalls on the others.
+func (c *Client) probeObject(url string, offset int64, sizeBytes int) error {
 	store, err := c.openStore(url)
 	if err != nil {
 		return err
@@ -239,7 +242,7 @@ func (c *Client) probeObject(url string, offset int64) error {
 	ctx, cancel := context.WithTimeout(context.Background(), maxReadStallTimeout)
 	defer cancel()
 	startTime := time.Now()
-	if err := store.ReadAt(ctx, url, make([]byte, 1), offset); !isAnswer(err) {
+	if err := store.ReadAt(ctx, url, make([]byte, min(sizeBytes, maxProbeBytes)), offset); !isAnswer(err) {
 		return err
 	}
 	c.findReadState(url).timeout.recordLatency(time.Since(startTime), true)

@@ -12,7 +12,7 @@ const (
 	maxReadStallTimeout = 15 * time.Second
 )
 
-// readTimeout adapts the stall timeout of reads to a bucket that is slow, but answers. Only a probe, which reads one byte, can raise it.
+// readTimeout adapts the stall timeout of reads to a bucket that is slow, but answers. Only a probe, which reads at most maxProbeBytes, can raise it.
 type readTimeout struct{ nanoseconds atomic.Int64 }
 
 func (t *readTimeout) get() time.Duration {

@@ -14,12 +14,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kballard/go-shellquote"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"gopkg.in/ini.v1"
 )
 
-// profileProvider is the library's provider, except that it runs a credential_process as the AWS SDK for Go does: in a shell and with a
-// timeout. The library splits the command line at spaces, refuses a single word, and waits without a limit.
+// profileProvider is the library's provider, except that it runs a credential_process with a timeout, and parses its quotes as the
+// AWS CLI does. The library splits the command line at spaces, refuses a single word, and waits without a limit.
 type profileProvider struct{ credentials.FileAWSCredentials }
 
 func (p *profileProvider) Retrieve() (credentials.Value, error) {
@@ -33,9 +34,7 @@ func (p *profileProvider) RetrieveWithCredContext(credentialContext *credentials
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "/bin/sh", "-c", commandLine)
-	command.WaitDelay = time.Second // A child of the shell may keep the output open.
-	output, err := command.Output()
+	output, err := runCommandLine(ctx, commandLine)
 	var keys struct {
 		AccessKeyID, SecretAccessKey, SessionToken string
 		Expiration                                 time.Time
@@ -51,6 +50,20 @@ func (p *profileProvider) RetrieveWithCredContext(credentialContext *credentials
 		AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey, SessionToken: keys.SessionToken,
 		Expiration: keys.Expiration, SignerType: credentials.SignatureV4,
 	}, nil
+}
+
+// runCommandLine returns the standard output. It uses no shell, since the container image has none.
+func runCommandLine(ctx context.Context, commandLine string) ([]byte, error) {
+	words, err := shellquote.Split(commandLine)
+	if err != nil {
+		return nil, err
+	}
+	if len(words) == 0 {
+		return nil, errors.New("the command line is empty")
+	}
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
+	command.WaitDelay = time.Second // A child of the process may keep the output open.
+	return command.Output()
 }
 
 // findCredentialProcess returns the profile's command line, unless keys or single sign-on take precedence. The library reports bad files.

@@ -21,6 +21,7 @@ func TestCredentialProcessIsACommandLine(t *testing.T) {
 	}
 	for setting, expected := range map[string]string{
 		`%s/plain`: "0:", `%s/plain "a b"`: "1:a b", `"%s/two words"`: "0:", `"%s/two words" "a"`: "1:a",
+		`%s/plain keys?a=1&b=2`: "1:keys?a=1&b=2", `%s/plain $HOME|(*)`: "1:$HOME|(*)", `%s/plain 'a b' c\ d`: "2:a b",
 		"%s/plain\naws_access_key_id = key\naws_secret_access_key = secret\naws_session_token = static": "static",
 	} {
 		if err := os.WriteFile(credentialsPath, []byte("[default]\ncredential_process = "+fmt.Sprintf(setting, directory)), 0o600); err != nil {
@@ -28,6 +29,14 @@ func TestCredentialProcessIsACommandLine(t *testing.T) {
 		}
 		if keys, err := selectCredentials().GetWithContext(nil); err != nil || keys.SessionToken != expected {
 			t.Errorf("%s: the session token is %q with error %v, expected %q", setting, keys.SessionToken, err, expected)
+		}
+	}
+}
+
+func TestMalformedCommandLineIsAnError(t *testing.T) {
+	for _, commandLine := range []string{`true "argument`, `true \`, " ", `""`} {
+		if _, err := runCommandLine(t.Context(), commandLine); err == nil {
+			t.Errorf("the command line %q has succeeded", commandLine)
 		}
 	}
 }
