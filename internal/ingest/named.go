@@ -208,7 +208,8 @@ func (p *lineParser) appendString(output []byte, start int) (extended []byte, en
 		if newlineCount > 0 && isTerminator(p.text.byteAt(quote+1)) && linesplit.IsOpeningQuote(p.text, quote) {
 			return output, 0, errUnclosedString
 		}
-		if newlineCount > 1 && linesplit.JoinsCutLines(p.text, start, quote) {
+		// With a batch ID, such a line is invalid anyway for lack of a timestamp, and its retry must get the same cause.
+		if newlineCount > 1 && !p.request.hasID && linesplit.JoinsCutLines(p.text, start, quote) {
 			return output, 0, errCutLines
 		}
 		p.stringLineCount += newlineCount

@@ -142,7 +142,8 @@ func (f *feed) sendRounds(ctx context.Context) error {
 		if err != nil || result.hasReachedEnds && !f.Follows {
 			return err
 		}
-		if f.hasUncoveredEvents || time.Since(f.cursorTime) >= cursorInterval {
+		// A cursor in the middle of a round precedes the positions that end it, so a round with a backlog always gets another.
+		if f.hasUncoveredEvents || result.hasBacklog || time.Since(f.cursorTime) >= cursorInterval {
 			if err := f.sendCursor(); err != nil {
 				return err
 			}

@@ -79,6 +79,6 @@ var tieringMutants = []mutant{
 	}},
 	{"leader collects beside a pending listing", "simulation.TestUploadStaysWhileItsListingIsPending", false, []substitution{
 		{"storage/store/tiering/worker.go", "request.Term != 0 && !request.HasPendingListing && ",
-			"request.Term != 0 && (!request.HasPendingListing || w.chooseCollectJob(current, request, w.Node.Settings()) != nil) && "},
+			"request.Term != 0 && (!request.HasPendingListing || w.chooseCollectJob(current, request, w.Node.Settings(), w.Now()) != nil) && "},
 	}},
 }
