@@ -53,3 +53,5 @@ The documented way to read such a directory first worked only for a replica with
 A peer can fail between describing a file and sending it, after `quarantine.shrink` has made room for it.
 
 **Tests.** `TestGivenUpReplicaIsSetAsideAndCanBeRead`, `TestSetAsideReplicaKeepsItsWholeLogAfterAnyCrash`, `TestReplicaIsNotSetAsideWithoutItsLog`, `TestPredecessorOnAnOldDiskIsSetAside`, `TestOnlyAProvenPrefixOfTheKeptLogIsRedundant`.
+
+An independent model's reading found that the proof from an abandoned recovery survived a later fence to the same epoch with a shorter log. A fence without a proof now clears it (`TestLaterFenceWithoutAProofEndsTheRedundancy`). It was not reproduced on real processes.

@@ -164,7 +164,7 @@ func (r *requestState) writePiece(request Request, lines []byte, now time.Time) 
 		r.invalidCount += piece.invalidCount
 		piece.invalidCount = 0 // r reports them.
 		r.scopeViolation = cmp.Or(r.scopeViolation, piece.scopeViolation)
-		r.hasStagedPiece = r.hasStagedPiece || piece.readingCount > 0
+		r.hasStagedPiece = r.hasStagedPiece || piece.hasStagedPiece
 		return err
 	})
 	if !isTooLarge(err) {

@@ -112,3 +112,18 @@ func TestPieceDoesNotEndWithinAnOversizedString(t *testing.T) {
 		}
 	}
 }
+
+func TestStringWithAFinalEqualsSignDoesNotExtendAPiece(t *testing.T) {
+	body := []byte("m,turbine=t0 key=\"YWJjZA==\" 1\n" + strings.Repeat("m,turbine=t0 "+strings.Repeat("v", 1000)+"=1 1\n", 6000) + "m,turbine=t0 last=1 1")
+	engine := &ingesttest.Engine{}
+	if err := newSmallWriter(engine).WriteLines(newGzipRequest(compress(t, "gzip", body))); err != nil || len(engine.Readings()) != 3 {
+		t.Errorf("%d readings are stored with the error %v, expected 3 and none", len(engine.Readings()), err)
+	}
+}
+
+func TestPermittedLineThatAShardRefusesPreventsThe403OfPieces(t *testing.T) {
+	request := newGzipRequest(compress(t, "gzip", append(formatBacklog(), "m,turbine=own v=1 1\n"...)))
+	request.Scope = scope.New([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "turbine", "own")}})
+	request.OmitsForeignLines = true
+	requireClass(t, newSmallWriter(&ingesttest.Engine{Floor: 2}).WriteLines(request), Invalid)
+}

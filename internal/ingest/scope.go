@@ -101,6 +101,7 @@ func (s namedSources) addRow(layout sharding.Layout, named row.Row) {
 
 // checkParsedScope returns an error unless the staged rows may be written.
 func (r *requestState) checkParsedScope() error {
+	r.hasStagedPiece = r.isPiece && len(r.records) > 0
 	if r.scopeViolation != nil && (!r.omitsForeignLines || len(r.records) == 0 && !r.isPiece) {
 		return r.scopeViolation
 	} else if r.scope == nil || len(r.namedHashes) == 0 {

@@ -47,3 +47,6 @@ A request without any permitted line probably has the wrong token, and Telegraf 
 | Eight senders of 22 MB that compress only to 11 MB got 25 to 65% of another client's acknowledgments from a node of 512 MiB; 0.6.0 gave 93%. A batch that compresses to 47 MB got 413 | None. The kept body takes write memory. That is the price of not discarding a backlog |
 
 **Tests.** `TestGzipBodyBeyondTheMemoryLimitIsWrittenInPieces`, `TestRefusedGzipBodyBeyondTheMemoryLimitWritesNothing`, `TestFailedPieceOfAGzipBodyHasUnknownOutcome`.
+
+A further independent test found two faults in those corrections. The closing quote of `"YWJjZA=="` passed for an opening one, so a piece grew until the batch got 413 (`TestStringWithAFinalEqualsSignDoesNotExtendAPiece`).
+And a permitted line that its shard refused did not count as permitted, so the batch got 403 (`TestPermittedLineThatAShardRefusesPreventsThe403OfPieces`).

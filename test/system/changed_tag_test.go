@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // Each turbine gives 1,000 kW for one hour, and changes a tag in that hour. The readings alone look like those of two sources.
@@ -122,4 +123,16 @@ func TestEndSeriesTakesNoEarlierHistoryForAnOverlap(t *testing.T) {
 	if err != nil || !strings.Contains(output, ".000000007Z") {
 		t.Errorf("the command printed %q with the error %v, expected an end at the successor's return", output, err)
 	}
+}
+
+func TestKnownIssueEndSeriesMissesAnOverlapBetweenTwoReadingsOfTheSuccessor(t *testing.T) {
+	runInParallel(t)
+	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
+	requireWrite(t, node, "", strings.ReplaceAll("m,owner=b v=1 T3\nm,owner=a v=1 T4\nm,owner=b v=1 T9\n", "T", "170000000000000000"), http.StatusNoContent)
+	output, err := node.Run("end-series", `{owner="a"}`, "--successor", "owner=b", "--confirm")
+	var result error
+	if err == nil && !strings.Contains(output, ".000000005Z") {
+		result = fmt.Errorf("the command printed %q, expected an end at the last reading, or a failure", output)
+	}
+	knownissue.ExpectFailure(t, result)
 }

@@ -31,6 +31,7 @@ func (r *redundancyRecord) recordFence(status replica.Status, request Request) {
 	isPrefix := status.LastTerm == kept.Term && status.LastIndex <= kept.Index
 	isCovered := status.LastTerm < kept.Term && consensus.AreOfOneHistory(status.LastTerm, kept.Term) && status.LastIndex <= request.KeptCommitIndex
 	if status.LastIndex == 0 || status.HasDiverged || !isPrefix && !isCovered {
+		r.byShard.Delete(status.Shard) // An abandoned recovery to the same epoch may have kept a longer log.
 		return
 	}
 	recorded := redundantReplica{id: status.ID, epoch: consensus.EpochOf(request.Term)}

@@ -67,3 +67,15 @@ func TestOldDiskIsRedundantThroughTheKeptLog(t *testing.T) {
 		}
 	}
 }
+
+// A recovery may be abandoned, and the next one to the same epoch keep a shorter log.
+func TestLaterFenceWithoutAProofEndsTheRedundancy(t *testing.T) {
+	var record redundancyRecord
+	status := replica.Status{ID: 1, LastIndex: 7, LastTerm: 3}
+	for _, kept := range []consensus.Position{{Index: 9, Term: 3}, {Index: 5, Term: 3}} {
+		record.recordFence(status, Request{Term: consensus.NewEpochTerm(4, 1), KeptLogEnd: kept})
+		if actual, expected := record.isRedundant(status, 4), kept.Index >= status.LastIndex; actual != expected {
+			t.Errorf("beside a kept log through %d, isRedundant = %t, expected %t", kept.Index, actual, expected)
+		}
+	}
+}

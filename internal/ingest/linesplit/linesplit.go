@@ -31,7 +31,8 @@ func MayEndWithinString(text []byte, end int) bool {
 	for quote := findQuote(text, 0); quote >= 0 && last < end; quote = findQuote(text, quote+1) {
 		last = quote
 	}
-	return last > 0 && last < end && text[last-1] == '='
+	// A closing quote can follow an equals sign too, as in Base64. The rest of its line then follows.
+	return last > 0 && last < end && text[last-1] == '=' && (!isValueEnd(text, last+1) || !isLineRemainder(text, last+1))
 }
 
 // IsOpeningQuote reports whether the quote at position, the first after a newline in a string, opens a string of its own line.

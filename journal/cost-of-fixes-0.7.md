@@ -1,0 +1,13 @@
+# What the fixes after 0.6.0 cost the main number
+
+**Question.** An earlier set of fixes halved the main number unnoticed. Do these change it?
+
+**Method.** `bench/run.sh` with `--profile fleet --dashboards 1000`, three nodes of four cores, on an otherwise idle 32-core virtual machine. Both commits ran in turn, and every run passed the data check.
+The runs are short and have few merges, so they overstate the figure of 10 minutes, which was not measured.
+
+| Run | 2551e67a, M readings per CPU second | With the fixes | p99 of writes, ms |
+|---|---|---|---|
+| 40 s from an empty cluster; 0eac34a3 | 2.19, 2.24, 2.30 | 2.45, 2.39, 2.37 | 39 to 41 for both |
+| 60 s after a preload of 5 minutes; 3a5ca56e | 2.39, 2.39, 2.46 | 2.45, 1.90, 2.46 | 39 to 40; 40 to 43 |
+
+**Result.** No cost shows in the medians. The run with 1.90 was slower in every phase, its data check included (66 s against 43 to 47), which points to the host; that was not confirmed.
