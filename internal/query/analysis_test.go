@@ -573,3 +573,21 @@ func TestSketchesOfGroupsObeyTheMemoryLimit(t *testing.T) {
 		t.Errorf("400 retained sketches gave %v, expected ErrLimit", err)
 	}
 }
+
+// The buffers of a reader depend on how the readings are stored, as in a memtable or in many objects, and not on the result.
+func TestBuffersOfOtherSensorsDoNotCountAsTheResult(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, MemoryBytes: 4 << 20})
+	const rowCount = 100_000
+	for index := range int64(rowCount) {
+		cluster.Write(querytest.MakeKey("turbine", "t1"), index, row.NamedField{Name: "power", Value: row.IntValue(1)}, row.NamedField{Name: "wind", Value: row.IntValue(20)})
+	}
+	condition, err := aggregate.ParseCondition("wind > 15")
+	if err != nil {
+		t.Fatal(err)
+	}
+	aggregation := aggregate.Aggregation{Functions: parseFunctions(t, "max"), MaxGap: time.Second}
+	aggregation.Conditions, aggregation.BinBy, aggregation.BinWidth = []aggregate.Condition{condition}, condition.Sensor, 2
+	if err := cluster.Services[0].Aggregate(t.Context(), makeRequest(t, "power"), aggregation, discardBuckets); err != nil {
+		t.Errorf("a result of one bin gave %v", err)
+	}
+}

@@ -30,10 +30,10 @@ type Joiner struct {
 	conditionSeries []catalog.Selection
 
 	// Reads nest, so each takes its buffers from these lists.
-	readers, idleReaders []*store.Reader // Of the current shard.
-	idleCursors          []*sensorCursor
-	idleFilters          []*filterScratch
-	scratchCount         int
+	idleReaders  []*store.Reader // Of the current shard.
+	idleCursors  []*sensorCursor
+	idleFilters  []*filterScratch
+	scratchCount int
 }
 
 // filterScratch holds the readings of a chunk that the conditions keep.
@@ -48,10 +48,10 @@ func NewJoiner(aggregation *Aggregation, meter Meter) *Joiner {
 	return &Joiner{aggregation: aggregation, meter: meter}
 }
 
-// SetShard makes the following calls read snapshot, through siblings of reader.
+// SetShard makes the following calls read snapshot, through siblings of reader. The owner of reader charges their buffers with its own.
 func (j *Joiner) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
 	j.snapshot = snapshot
-	j.catalog, j.reader, j.readers, j.idleReaders = snapshot.Catalog(), reader, nil, nil
+	j.catalog, j.reader, j.idleReaders = snapshot.Catalog(), reader, nil
 }
 
 // SetSource finds the series that the conditions mean for the readings of selected within times.
@@ -98,13 +98,12 @@ func (j *Joiner) openCursor(maxGap uint64, convert chunkConverter, read func(*st
 	cursor.meter, cursor.maxGap = j.meter, maxGap
 	cursor.open(func(visit ChunkVisitor) error {
 		if len(j.idleReaders) == 0 {
-			j.readers = append(j.readers, j.reader.NewSibling())
-			j.idleReaders = append(j.idleReaders, j.readers[len(j.readers)-1])
+			j.idleReaders = append(j.idleReaders, j.reader.NewSibling())
 		}
 		reader := takeIdle(&j.idleReaders, nil)
 		defer func() { j.idleReaders = append(j.idleReaders, reader) }()
 		return read(reader, func(timestamps []int64, values *codec.Column) error {
-			if err := j.measureMemory(); err != nil {
+			if err := j.memory.raiseTo(j.scratchCount*scratchBytes, j.meter); err != nil {
 				return err
 			}
 			return visit(timestamps, values)
@@ -123,14 +122,6 @@ func (j *Joiner) openSensor(series catalog.Selection, times row.TimeRange, conve
 func (j *Joiner) closeCursor(cursor *sensorCursor) {
 	cursor.close()
 	j.idleCursors = append(j.idleCursors, cursor)
-}
-
-func (j *Joiner) measureMemory() error {
-	sizeBytes := j.scratchCount * scratchBytes
-	for _, reader := range j.readers {
-		sizeBytes += reader.EstimateBytes()
-	}
-	return j.memory.raiseTo(sizeBytes, j.meter)
 }
 
 func readChunks(reader *store.Reader, series catalog.Selection, times row.TimeRange, visit ChunkVisitor) error {

@@ -22,6 +22,8 @@ type Reader struct {
 	latest  latest.Reader
 	windows window.Reader
 
+	siblings []*Reader // The results of NewSibling.
+
 	summarizer       summarizer
 	prefixSummarizer summarizer
 	// Scratch memory for kept series.
@@ -57,7 +59,7 @@ const idleReaderDivisor = 32
 // recycleReader drops the references that would keep a released snapshot's memory alive, and keeps the reader for reuse.
 func (s *Shared) recycleReader(reader *Reader) {
 	hasReadLayers := reader.layers.HasReadLayers()
-	reader.snapshot = nil
+	reader.snapshot, reader.siblings = nil, nil
 	reader.summarizer.visit = nil
 	reader.latest.Detach()
 	reader.windows.Detach()
@@ -68,8 +70,14 @@ func (s *Shared) recycleReader(reader *Reader) {
 	}
 }
 
-// EstimateBytes returns the memory of the reader's buffers. They grow with the rows of the sources that it has read.
-func (r *Reader) EstimateBytes() int { return r.layers.EstimateBytes() }
+// EstimateBytes returns the memory of the buffers of the reader and of its siblings. They grow with the rows of the sources that those have read.
+func (r *Reader) EstimateBytes() int {
+	totalBytes := r.layers.EstimateBytes()
+	for _, sibling := range r.siblings {
+		totalBytes += sibling.EstimateBytes()
+	}
+	return totalBytes
+}
 
 // Scan passes the selection's data within times to scanner. Where only rollups are retained, the edges of times
 // must be multiples of 10 minutes and scanner must accept records of that width, or the error is an ErrSplitsRollup.

@@ -229,6 +229,7 @@ func (r *Reader) SetObjectAccess(access ObjectAccess) { r.layers.SetObjectAccess
 func (r *Reader) NewSibling() *Reader {
 	sibling := r.snapshot.NewReader()
 	sibling.SetObjectAccess(r.layers.ObjectAccess())
+	r.siblings = append(r.siblings, sibling)
 	return sibling
 }
 
