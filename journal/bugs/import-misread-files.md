@@ -22,6 +22,7 @@ Another independent model's test found these in the fix above.
 
 - `End (local)` got the zone of `Start (UTC)`, and the starts' date order overrode the one that the ends proved. An end now inherits a stated zone only if its name adds no unknown word and no `local`,
   and an order only if its dates do not contradict it. Otherwise it stays text, so `Alarm end` beside `Start (UTC)` does too (`TestEventEndKeepsTheZoneAndDateOrderOfItsFile`).
+- That rule took `Alarm` in `Alarm end UTC` for a word that may negate the zone. `UTC` as the last word, right after the word for the end, now states it.
 - A log that 0.6.0 had imported conflicted with itself in 1,200 ends. The comparison now converts a differing stored text as it converts the cell (`TestStoredEndInAnotherSpellingIsNoConflict`).
 
 ## Cut cells and hidden sources
@@ -34,8 +35,9 @@ So no rule can be right for every file, and asking always would cost ordinary fi
   Of 117 whole prefixes of three real files without their last line break, one was rejected: a `13` after 284 voltages with fractions.
   That was a regression, and another independent model's test showed it in ordinary files, also for a last `0`. A short fraction now counts only if a trailing zero or 50 distinct values show a fixed width,
   and a narrow number only if more digits would bring it near the earlier range. None of 201 whole files is rejected. The cost: `1834` of `1834.5` after a few values without a trailing zero is stored.
+  `18` of `18.37` was stored in a column of varying widths. A number other than 0 without a decimal mark now counts after 1,000 numbers that all have one; the whole `13` above came after 284.
 - A column named like a field needs `--tags` if names like `a` or `T1` rotate in it, and no other column names the device (`TestFieldThatRotatesLikeSourcesNeedsTags`). Words like `Run` and `Stop` may alternate.
 - A line without a time stops the import if it has a word and a number in columns of numbers, or if the times start anew below it (`TestTitleWithoutATimeStopsTheImport`).
 
-A cut in a column of varying widths, and sources in irregular order under a field's name, still leave no evidence.
+A cut within a fraction of varying width, and sources in irregular order under a field's name, still leave no evidence.
 The 189 re-saved variants of four real files give the same results as before.

@@ -15,6 +15,9 @@ const minFixedWidthRows = 20
 // minFixedFractionValues is the number of distinct cells from which a writer that omits trailing zeros would have written a shorter fraction.
 const minFixedFractionValues = 50
 
+// minAlwaysFractionalRows is the number of cells from which a writer that omits a fraction of zero would have done so once.
+const minAlwaysFractionalRows = 1000
+
 // cutCellDetector finds a last row that ends within a value or a tag. A file without a final line break is ordinary,
 // so the last cell is suspect only if it is unlike every earlier cell of its column, and like the start of one.
 type cutCellDetector struct {
@@ -120,7 +123,8 @@ func (d *cutCellDetector) isCut(text []byte) bool {
 	case isNumber && hasMark && len(fraction) == 0:
 		return true
 	case isNumber && d.fractionCount > 0 && d.fractionCount == d.numberCount:
-		return d.lacksFractionDigits(text, fraction) || !hasMark && d.lacksIntegerDigits(text)
+		lacksFraction := d.fractionCount >= minAlwaysFractionalRows && string(text) != "0"
+		return d.lacksFractionDigits(text, fraction) || !hasMark && (lacksFraction || d.lacksIntegerDigits(text))
 	case isNumber && (hasMark || d.fractionCount > 0):
 		return false
 	case isNumber && d.numberCount >= minFixedWidthRows && d.lacksIntegerDigits(text):

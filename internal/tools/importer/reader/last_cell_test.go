@@ -11,6 +11,7 @@ func TestLastCellIsRejectedOnlyIfItsColumnShowsACut(t *testing.T) {
 	for index := range minFixedFractionValues {
 		quarters += fmt.Sprintf("%d.25 ", index)
 	}
+	fractions := strings.Repeat("18.37 17.5 ", minAlwaysFractionalRows/2)
 	for cells, isCut := range map[string]bool{
 		"1820.5 18": true, "1820.5 1834.": true, "1820.50 1834.2": true, quarters + "1.2": true, strings.Repeat("1820 ", 20) + "19": true,
 		"Running Running Run": true, "12 12 1": true,
@@ -18,6 +19,7 @@ func TestLastCellIsRejectedOnlyIfItsColumnShowsACut(t *testing.T) {
 		"1820.5 183": true, "1820.0 1834": true, "0.50 0": true, "1820.5 0": false, "1820.50 0": false, "12.98 13.02 13": false,
 		strings.Repeat("13.02 ", 24) + "13": false, strings.Repeat("13.02 ", 24) + "13.1": false,
 		strings.Repeat("1500 ", 20) + "0": false, strings.Repeat("1500 ", 20) + "13": false,
+		fractions + "18": true, fractions + "0": false, fractions + "18.3": false, "18 " + fractions + "17": false,
 		"1820.5 NaN": false, `1820.5 "18"`: false, "18": false,
 	} {
 		for _, start := range []string{"time,status", "#datatype dateTime,field\ntime,status"} {

@@ -25,7 +25,7 @@ func (p *planner) planTimeFields() error {
 		if startTokens, _ := p.findZoneTokens(); hasOwnWording && p.times.zone != nil && len(startTokens) > 0 && !p.options.overridesStatedZone {
 			times.zone = nil // The file states that zone for the starts only.
 		}
-		if len(tokens) == 1 && tokens[0].zone != nil && (hasZoneBracket(current.header) || tokens[0].name == "UTC" && !hasOwnWording) && !p.options.overridesStatedZone {
+		if len(tokens) == 1 && tokens[0].zone != nil && (hasZoneBracket(current.header) || tokens[0].name == "UTC" && (!hasOwnWording || hasEndInUTC(current.header))) && !p.options.overridesStatedZone {
 			times.zone = tokens[0].zone
 		} else if times.zone != nil && !p.options.overridesStatedZone &&
 			slices.ContainsFunc(tokens, func(token zoneToken) bool { return !token.mayMean(times.zone, p.estimateFirstTime()) }) {
@@ -47,6 +47,12 @@ func (p *planner) planTimeFields() error {
 		current.times, current.plainName = &times, nil
 	}
 	return nil
+}
+
+// hasEndInUTC reports whether the last words of header are like "end UTC", so that no earlier word can negate that zone. "to UTC" may name an offset.
+func hasEndInUTC(header string) bool {
+	words := splitWords(header)
+	return len(words) >= 2 && words[len(words)-1] == "utc" && slices.Contains(endWords, words[len(words)-2]) && words[len(words)-2] != "to"
 }
 
 // hasOwnWording reports whether header has a word that the time column lacks and that may name a zone: "local", or any unknown one.

@@ -18,6 +18,8 @@ func TestEventEndKeepsTheZoneAndDateOrderOfItsFile(t *testing.T) {
 		{name: "an offset", content: header + "2024-07-01 10:00,2024-07-01T09:00:00.000Z,Stop\n", options: paris, expected: `end="2024-07-01T09:00:00.000Z"`},
 		{name: "no time", content: header + summer + "2024-07-02 10:00,open,Stop\n", options: paris, expected: `end="open"`},
 		{name: "its own zone", content: "start,end (UTC),Status\n" + summer, options: paris, expected: `="2024-07-01T11:00:00Z"`},
+		{name: "its own zone after other words", content: "Alarm start,Alarm reset end UTC,Status\n" + summer, options: paris, expected: `="2024-07-01T11:00:00Z"`},
+		{name: "a negated zone without brackets", content: "Start (UTC),End not UTC,Status\n" + summer, expected: `="2024-07-01 11:00"`},
 		{name: "another zone's abbreviation", content: "start,end EST,Status\n" + summer, options: paris, expected: `="2024-07-01 11:00"`},
 		{name: "a local end", content: "Start (UTC),End (local),Status\n" + summer, expected: `="2024-07-01 11:00"`},
 		{name: "a local end and a flag", content: "Start (UTC),End (local),Status\n" + summer, options: Options{TimeZone: "UTC"}, expected: `="2024-07-01 11:00"`},
