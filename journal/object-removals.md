@@ -30,6 +30,7 @@ Each compares names. A URL proves nothing, since two may lead to the same storag
 
 - Damage in a replacement that no read on the leader has met within the grace period. The upload was read back once.
 - A copy with the same disk IDs, whose original is stopped for longer than the grace period.
+- A snapshot of a 0.6.0 cluster that first runs 0.6.0 itself, or that uses its original's witness and `--host` ([bug](bugs/synchronized-copy-deletes-objects.md)).
 - Disks that never ran, such as snapshots. They publish nothing, and later [read the replacements](bugs/old-disks-and-replaced-objects.md).
 
 ## Leads that lose no data

@@ -154,9 +154,8 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if stored := n.Agent.Map(); stored != nil { // It still has the --host of the previous start.
-		previous := stored.Node(n.Agent.NodeID())
-		n.diskSeconds = loadDiskSeconds(config.DataDirectory, previous == nil || previous.Host != config.Host)
+	if stored := n.Agent.Map(); stored != nil {
+		n.diskSeconds = loadDiskSeconds(config, stored, n.Agent.NodeID())
 	} else {
 		n.diskSeconds = math.MaxInt64
 	}

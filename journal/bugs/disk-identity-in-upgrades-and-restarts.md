@@ -7,13 +7,11 @@
 **Cause.** A list without disk IDs counted as ours, and 0.6.0 writes none.
 
 **Fix.** Such a list needs proof too. Either its name has one of our disk IDs, or a member's disk has been on its machine since before the list's newest upload.
-That time is the creation time of `replicas/`, which a copy of the files does not inherit, or of `host-change`, which a start under another `--host` writes.
+That time was first the creation time of `replicas/`, which [was no proof](synchronized-copy-deletes-objects.md).
 
 **Rejected.** Keeping every such list: each upgraded cluster would keep its deleted readings. The machine in a replica's hard state: it is overwritten at the first start, so a restart of the copy would lose the evidence.
 
 **Cost.** The list stays until an operator removes it if all members of a shard have changed their `--host` in the upgrade, or have new disks since the last upload, or if the file system records no creation times. The leader logs it.
-
-**Still open.** A snapshot of the volumes that keeps its `--host` values, or that first runs 0.6.0 under the new ones, passes for the original.
 
 ## After a rolling restart with new `--host` values, deleted readings stayed
 
@@ -27,4 +25,4 @@ That time is the creation time of `replicas/`, which a copy of the files does no
 
 **Still open.** A single node, or all members at once, under a new `--host` look exactly like a snapshot on other machines, so their objects stay (`TestKnownIssueObjectsStayAfterAllDiskIDsChangeAtOnce`).
 
-**Tests.** `TestOnlyTheOriginalRemovesObjectsOfAListWithoutDisks`, `TestChangeOfHostRestartsTheAgeOfTheDisk`, `TestObjectsAreRemovedAfterARollingRestartWithNewDiskIDs`.
+**Tests.** `TestOnlyTheOriginalRemovesObjectsOfAListWithoutDisks`, `TestObjectsAreRemovedAfterARollingRestartWithNewDiskIDs`.

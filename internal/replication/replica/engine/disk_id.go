@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// identifyDisk returns tiering.Node.DiskID for the data directory that contains replicaDirectory. It must depend on nothing that a copy
+// IdentifyDisk returns tiering.Node.DiskID for the data directory that contains replicaDirectory. It must depend on nothing that a copy
 // inherits: a copy of the files has another inode, and a snapshot of the volume runs on another machine or under another path.
-func identifyDisk(machine uint64, replicaDirectory string) uint64 {
+func IdentifyDisk(machine uint64, replicaDirectory string) uint64 {
 	path, _ := filepath.Abs(filepath.Dir(replicaDirectory)) // It fails only without a working directory, and the start then fails too.
 	var status unix.Stat_t
 	_ = unix.Stat(path, &status) // A file system in memory has no inode.

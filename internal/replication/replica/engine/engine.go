@@ -125,7 +125,7 @@ func Start(config Config) (*Engine, error) {
 		shared: store.NewShared(store.SharedOptions{
 			Memory: config.Memory, Queue: config.Queue, Now: config.Now, MonotonicNow: time.Now, GetTimeBounds: config.GetTimeBounds, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
 			MaxOpenFiles: computeMaxOpenFiles(), Disk: config.Disk, HasCompleteOmissions: config.HasCompleteOmissions,
-			ClusterID: config.ClusterID, Objects: config.Objects, DiskID: identifyDisk(config.Machine, config.Directory), PrefetchesObjects: true,
+			ClusterID: config.ClusterID, Objects: config.Objects, DiskID: IdentifyDisk(config.Machine, config.Directory), PrefetchesObjects: true,
 			DiskSeconds: config.DiskSeconds,
 		}),
 		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
