@@ -18,7 +18,7 @@ arithmetic, without a run of both. Clusters that keep the hash layout may lose w
 |---|---|---|
 | When does a held batch leave? | At a multiple of the delay on the wall clock, or with a peer's batch that is up to half a delay earlier | Following peers alone, which aligned three nodes but not many. Holding at the leader, which makes every small request a frame and a wake-up |
 | Who waits for whom afterwards? | A frame says whether it belongs to a batch. Only then does the receiver wait, until the peers of the last three batches have arrived | Gossiping counts of writes in flight: stale counts make two clients look like four |
-| When is holding worth it? | From two syncs per delay on, until fewer than 0.6 | A threshold on concurrency: evenly spaced gateways never overlap while commits take 2 ms |
+| When is holding worth it? | From 200 writes a second on: [below](#when-holding-pays) | A threshold on concurrency: evenly spaced gateways never overlap while commits take 2 ms |
 | Are the clients waiting for their answers? | A running score of arrivals in the last quarter of a period. A node starts without holding, and needs evidence to continue a trial | The second detector, which released a batch at the recent peak of concurrency. It was not timed alone; the next row replaces it |
 | And if they are? | From four concurrent writes on, one batch per commit | A fixed 1 ms, below |
 
@@ -61,3 +61,37 @@ A restarted node's own first requests took 0.2 to 1.4 s on a busy machine; in a 
 - **A score per write** let one stall of the clients end the holding, when a period had 50 writes: 165 syncs a second on `narrow` instead of 57. A period now changes the score by a quarter of its range at most.
 
 Both were invisible in the latency, which got better. `sensorlog_write_batches_total` now shows the mode.
+
+## When holding pays
+
+On 48 machines the delay doubled the median and saved nothing ([where-the-time-goes.md](where-the-time-goes.md)). The rule counted syncs: it held from 80 a second on, until they fell below 24.
+Holding caps the syncs at 40, so the second threshold had to be that low, and 50 writes a second never reached it.
+
+What holding saves, on three nodes of one core each over loopback, `fleet` with one dashboard per 30 turbines, single runs of 8 s:
+
+| Writes a second | Million readings per server CPU second: held; `--batch-delay 0` | Write p50, ms |
+|---|---|---|
+| 66 | 1.23; 1.23 | 14.7; 3.4 |
+| 150 | 1.26; 1.21 | 23.9; 3.9 |
+| 244 | 1.27; 1.12 | 30.1; 15.5, with the cores nearly saturated |
+
+**The rule** is now in `load.go`: a node holds while the last 250 ms had 40 writes that were not the first of their period. It recognizes a write by the batch key that all its parts have, in its own requests, in proposals and in entries.
+That number is the same whether or not anybody holds, so it needs no second threshold. A period counts for at most 14, so one spike starts nothing.
+
+| Not chosen | Why |
+|---|---|
+| The node's own writes only. Built first | With the hash layout, 24 nodes have 21 writes a second each, but every node syncs for all 500 |
+| Log entries | One write can have 70 parts on a node, which share their sync without any delay |
+| Syncs, with a higher second threshold | Holding keeps them at 40 a second at any load |
+
+Three nodes in network namespaces with a round trip of 2 ms, alternating runs. Other jobs shared the machine, and CPU time varied by a fifth between runs.
+
+| | Write p50, ms | p99 | Syncs of one node |
+|---|---|---|---|
+| 66 writes a second, before | 29.8, 26.0, 31.4 | 46, 46, 55 | 685, 569, 591 |
+| After | 9.3, 9.5, 10.8 | 19, 22, 27 | 1,598, 1,263, 1,261 |
+| 395 writes a second, before | 33, 31, 27 | 82, 83, 58 | 795, 746, 1,326 |
+| After | 36, 35, 29 | 107, 86, 77 | 974, 792, 768 |
+
+The limit of the median there is 7.8 ms. In the model of `policy_test.go`, the earlier rule held every write after a burst at 50 a second, and the new one none.
+A node also no longer starts a new trial for sequential clients after each pause of its load. In the model, such a trial cost 1.7 s of holding.

@@ -71,6 +71,7 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 			p.Proposal, p.data = frame.DecodeProposal(&decoder)
 			if decoder.Err() == nil && isInOrder {
 				hasProposals = true
+				h.recordLoad(p.data[RequestIDBytes:])
 				h.proposals.handleProposal(&p)
 			}
 		case frame.KindResult:
@@ -174,6 +175,9 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 		entry := &message.Entries[i]
 		h.counters.ReceivedEntryBytes += int64(len(entry.Data))
 		h.unsyncedBytes += len(entry.Data)
+		if entry.Kind == consensus.EntryCommand {
+			h.recordLoad(entry.Data[RequestIDBytes:])
+		}
 	}
 	// Dropping the entries bounds memory while flushes fail or fall behind; the leader resends them.
 	if h.maintenance.isMemoryFull && len(message.Entries) > 0 && g.store.FrozenCount() > 0 {

@@ -7,12 +7,26 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/batching"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/routing"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // AddWrite holds write until EmitOutputs releases it with its batch. batching.Scheduler defines now.
 func (h *Host) AddWrite(write *Write, now time.Duration) {
 	h.router.Hold(write)
+	if len(write.Parts) > 0 {
+		h.recordLoad(write.Parts[0].Command)
+	}
 	h.scheduler.AddWrite(now, write.SizeBytes(), h.router.WriteCount())
+}
+
+// recordLoad passes the identity of a batch command's request to the scheduler.
+func (h *Host) recordLoad(command []byte) {
+	if !row.IsBatch(command) {
+		return
+	}
+	if header, _, err := row.ParseBatch(command); err == nil {
+		h.scheduler.RecordLoad(header.Key.ID)
+	}
 }
 
 // StartWrite sends write at once, and with it any that are held.

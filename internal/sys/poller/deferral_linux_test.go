@@ -34,3 +34,20 @@ func TestDeferralFollowsTheEventRate(t *testing.T) {
 	waitUntilDeferring(false, senders)
 	checkEcho(t, 0)
 }
+
+func TestOnlyTheFirstWaitsOfASocketAreImmediate(t *testing.T) {
+	_, accepted := connectSockets(t, Deferrable)
+	// The real loop would end the deferral at its next poll.
+	original := accepted.loop
+	accepted.loop = &eventLoop{immediate: original.immediate}
+	defer func() { accepted.loop = original }()
+	accepted.loop.isDeferring.Store(true)
+	for index, expected := range []uint32{readEvents, readEvents, 0, 0} {
+		accepted.isDrained = true
+		signal(accepted.read.ready)
+		accepted.AwaitInput()
+		if actual := accepted.immediateEvents; actual != expected {
+			t.Errorf("wait %d: immediateEvents is %#x, expected %#x", index, actual, expected)
+		}
+	}
+}

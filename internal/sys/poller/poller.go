@@ -16,7 +16,7 @@ type Class uint8
 const (
 	// Immediate sockets wake the process at once.
 	Immediate Class = iota
-	// Deferrable sockets wait for the interval of SetInterval, except during a bulk transfer.
+	// Deferrable sockets wait for the interval of SetInterval, except during a handshake or a bulk transfer.
 	Deferrable
 )
 

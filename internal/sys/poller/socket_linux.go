@@ -21,6 +21,9 @@ import (
 // Otherwise the interval would limit an upload to one receive window each.
 const bulkBytes = 32 << 10
 
+// handshakeWaitCount is the number of a Deferrable socket's first waits, which are for the flights of a TLS handshake.
+const handshakeWaitCount = 2
+
 // Socket is a TCP connection. It implements net.Conn.
 type Socket struct {
 	loop                        *eventLoop
@@ -34,6 +37,8 @@ type Socket struct {
 	read, write direction
 	// isDrained means that nothing can be read before the next event. read.mutex guards it.
 	isDrained bool
+	// waitCount is the number of waits for input so far. read.mutex guards it.
+	waitCount int64
 	// hasSmallSendBuffer is set by limitSendBuffer. write.mutex guards it.
 	hasSmallSendBuffer bool
 	// hasEnded means that an event has reported the end of the input, which a short read may precede.
@@ -166,7 +171,9 @@ func (s *Socket) AwaitInput() {
 	}
 	if s.class == Deferrable {
 		isBulk := s.burstBytes.Swap(0) >= bulkBytes
-		_ = s.setImmediate(readEvents, isBulk && s.loop.isDeferring.Load()) // The next interval reports the event in any case.
+		s.waitCount++
+		isUrgent := isBulk || s.waitCount <= handshakeWaitCount
+		_ = s.setImmediate(readEvents, isUrgent && s.loop.isDeferring.Load()) // The next interval reports the event in any case.
 	}
 	<-s.read.ready
 	s.isDrained = false

@@ -3,12 +3,6 @@ package batching
 import "time"
 
 const (
-	// Load is the number of syncs, or of releases if that is greater, in loadPeriods periods. A node is busy
-	// from minBusyLoad on, until its load falls below minSustainedLoad: holding itself caps it at loadPeriods.
-	loadPeriods      = 10
-	minBusyLoad      = 2 * loadPeriods
-	minSustainedLoad = loadPeriods * 6 / 10
-
 	// Clients that wait for each answer send nothing more while their writes are held, so hardly any write
 	// arrives in the last quarter of a period. Such a late arrival adds lateCredit, and any other takes one.
 	lateCredit    = 8
@@ -31,13 +25,9 @@ const (
 // holdPolicy decides whether writes are held for the whole batch delay. That gains only on a busy node under open-loop load.
 type holdPolicy struct {
 	period time.Duration
-
-	// The counts are those of the load sample that ends at sampleEnd.
-	sampleEnd                             time.Duration
-	syncCount, releaseCount, arrivalCount int
-	// lastArrivalCount is that of the previous sample.
-	lastArrivalCount int
-	isBusy           bool
+	load   loadMeter
+	// arrivalCount is the number of this node's own writes in the load sample, and lastArrivalCount that of the previous one.
+	arrivalCount, lastArrivalCount int
 
 	// periodCredit is the change since the last aligned release.
 	credit, periodCredit int
@@ -48,25 +38,16 @@ type holdPolicy struct {
 	suspension, suspendedUntil time.Duration
 }
 
+func newHoldPolicy(period time.Duration) holdPolicy {
+	return holdPolicy{period: period, load: loadMeter{period: period}, credit: initialCredit}
+}
+
 func (p *holdPolicy) updateLoad(now time.Duration) {
-	if now < p.sampleEnd || p.period == 0 {
-		return
+	isNewSample := p.load.update(now)
+	if isNewSample {
+		p.lastArrivalCount = p.arrivalCount
+		p.arrivalCount = 0
 	}
-	sampleLength := loadPeriods * p.period
-	load := max(p.syncCount, p.releaseCount)
-	if now >= p.sampleEnd+sampleLength { // A whole sample had no event.
-		load = 0
-	}
-	wasBusy := p.isBusy
-	p.isBusy = load >= minBusyLoad || wasBusy && load >= minSustainedLoad
-	if p.isBusy && !wasBusy {
-		p.startTrial()
-	}
-	p.sampleEnd = findNextMultiple(now, sampleLength)
-	p.lastArrivalCount = p.arrivalCount
-	p.syncCount = 0
-	p.releaseCount = 0
-	p.arrivalCount = 0
 }
 
 func (p *holdPolicy) startTrial() {
@@ -76,16 +57,11 @@ func (p *holdPolicy) startTrial() {
 	p.lastRelease = 0
 }
 
-func (p *holdPolicy) recordSync(now time.Duration) {
-	p.updateLoad(now)
-	p.syncCount++
-}
-
 // recordArrival reports whether a write that arrives now is held.
 func (p *holdPolicy) recordArrival(now time.Duration) bool {
 	p.updateLoad(now)
 	p.arrivalCount++
-	if !p.isBusy || now < p.suspendedUntil {
+	if !p.load.isBusy || now < p.suspendedUntil {
 		return false
 	}
 	if (now-p.lastRelease)%p.period >= p.period*3/4 {

@@ -65,10 +65,13 @@ func (s *Scheduler) Counts() Counts { return s.counts }
 // NewScheduler returns a Scheduler that holds a write for up to maxDelay. With zero it never starts a delay.
 func NewScheduler(maxDelay time.Duration) Scheduler {
 	return Scheduler{
-		maxDelay: maxDelay, policy: holdPolicy{period: maxDelay},
+		maxDelay: maxDelay, policy: newHoldPolicy(maxDelay),
 		appends: newBarrier(min(shortDelay, maxDelay), maxDelay), sync: newBarrier(min(2*shortDelay, maxDelay), maxDelay),
 	}
 }
+
+// RecordLoad counts a write of which this node has received a part, from a client or a peer. id is random, and common to its parts.
+func (s *Scheduler) RecordLoad(id uint64) { s.policy.load.recordWrite(id) }
 
 // AddWrite records a new write that is held. concurrentCount is the number of this node's unfinished writes, with the new one.
 func (s *Scheduler) AddWrite(now time.Duration, sizeBytes, concurrentCount int) {
@@ -107,12 +110,14 @@ func findNextMultiple(after, period time.Duration) time.Duration {
 func (s *Scheduler) ReleaseDue() time.Duration { return s.releaseDue }
 
 // ExpectsBatch reports whether a batch will probably pass this node within the batch delay.
-func (s *Scheduler) ExpectsBatch() bool { return s.releaseDue != 0 || s.policy.isBusy }
+func (s *Scheduler) ExpectsBatch(now time.Duration) bool {
+	return s.releaseDue != 0 || now < s.sync.lastPass+2*s.maxDelay
+}
 
 // IsHolding reports whether this node's clients are many and independent, so that their writes wait for the batch delay.
 func (s *Scheduler) IsHolding(now time.Duration) bool {
 	p := &s.policy
-	return p.isBusy && p.heldPeriodCount >= minTrialPeriods && now < p.lastRelease+loadPeriods*p.period
+	return p.load.isBusy && p.heldPeriodCount >= minTrialPeriods && now < p.lastRelease+loadPeriods*p.period
 }
 
 // LastAlignedRelease returns when the last aligned batch left, which a peer whose clock is ahead may have caused.
@@ -152,7 +157,6 @@ func (s *Scheduler) TakeRelease(now time.Duration) (isDue, isBatched bool) {
 	default:
 		s.counts.Concurrent++
 	}
-	s.policy.releaseCount++
 	s.releaseDue = 0
 	s.heldCount = 0
 	s.heldBytes = 0
@@ -192,6 +196,7 @@ type Plan struct {
 
 // PlanOutputs follows every input of the node, after TakeRelease.
 func (s *Scheduler) PlanOutputs(now time.Duration, backlog Backlog) Plan {
+	s.policy.updateLoad(now)
 	if s.releaseDue != 0 && !s.isAligned && backlog.WriteCount <= s.heldCount {
 		s.releaseDue = min(s.releaseDue, now+shortDelay)
 	}
@@ -216,9 +221,6 @@ func (s *Scheduler) PlanOutputs(now time.Duration, backlog Backlog) Plan {
 		s.delayedReplyCount = 0
 	}
 	s.sync.hasArrival = false
-	if plan.StartSync {
-		s.policy.recordSync(now)
-	}
 	for _, due := range [...]time.Duration{s.releaseDue, s.appends.due, s.sync.due} {
 		if due > now && (plan.Due == 0 || due < plan.Due) {
 			plan.Due = due

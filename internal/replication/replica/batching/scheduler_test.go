@@ -14,6 +14,14 @@ const (
 	startTime  = 1000*time.Hour + 7*time.Millisecond
 )
 
+// addWrite adds a write at one of three nodes with equal loads.
+func addWrite(scheduler *Scheduler, now time.Duration, concurrentCount int) {
+	for index := range uint64(3) {
+		scheduler.RecordLoad(uint64(now)*3 + index)
+	}
+	scheduler.AddWrite(now, 1000, concurrentCount)
+}
+
 // loadResult describes a run of one node whose writes commit commitTime after their release.
 type loadResult struct {
 	// waits holds each write's time until its release, ascending.
@@ -35,7 +43,7 @@ func runLoad(duration time.Duration, openRate float64, clientCount int, thinkTim
 	for now := startTime; now < startTime+duration; now += resolution {
 		add := func(hasClient bool) {
 			held = append(held, write{arrival: now, hasClient: hasClient})
-			scheduler.AddWrite(now, 1000, len(held)+len(inFlight))
+			addWrite(&scheduler, now, len(held)+len(inFlight))
 		}
 		for len(inFlight) > 0 && inFlight[0].end <= now {
 			if inFlight[0].hasClient {
@@ -87,7 +95,7 @@ func TestEvenlySpacedLoadIsHeldAtEveryPhase(t *testing.T) {
 		nextArrival := startTime + phase
 		for now := startTime; now < startTime+duration; now += resolution {
 			if now >= nextArrival {
-				scheduler.AddWrite(now, 1000, 1)
+				addWrite(&scheduler, now, 1)
 				nextArrival += interval
 			}
 			isDue, _ := scheduler.TakeRelease(now)
@@ -136,7 +144,7 @@ func TestFastSequentialClientsAreHeldForOnePeriodPerTrial(t *testing.T) {
 
 func newHoldingScheduler() Scheduler {
 	scheduler := NewScheduler(testDelay)
-	scheduler.policy = holdPolicy{period: testDelay, isBusy: true, credit: maxCredit, sampleEnd: 2 * startTime}
+	scheduler.policy = holdPolicy{period: testDelay, load: loadMeter{period: testDelay, isBusy: true, sampleEnd: 2 * startTime}, credit: maxCredit}
 	return scheduler
 }
 
@@ -268,7 +276,7 @@ func runPolledLoad(peerLead time.Duration) Counts {
 		}
 		if !scheduler.IsHolding(now) || (now+pollLead-scheduler.LastAlignedRelease())%testDelay%pollInterval < resolution {
 			for ; waitingCount > 0; waitingCount-- {
-				scheduler.AddWrite(now, 1000, minConcurrentWrites)
+				addWrite(&scheduler, now, minConcurrentWrites)
 			}
 		}
 		if (now+peerLead)%testDelay == 0 {

@@ -64,11 +64,11 @@ func (e *Engine) emitOutputs() {
 		ticks.resumeTicks(now)
 	}
 	scheduler := e.host.Scheduler()
-	if now >= ticks.findLatestTime(scheduler.ExpectsBatch()) || scheduler.IsBatchPassing(now) && now >= ticks.due-tickTolerance {
+	if now >= ticks.findLatestTime(scheduler.ExpectsBatch(now)) || scheduler.IsBatchPassing(now) && now >= ticks.due-tickTolerance {
 		e.advanceClock(now)
 	}
 	outputsDue := e.host.EmitOutputs(now)
-	due := ticks.findLatestTime(scheduler.ExpectsBatch())
+	due := ticks.findLatestTime(scheduler.ExpectsBatch(now))
 	if outputsDue != 0 {
 		due = min(due, outputsDue)
 	}
