@@ -23,7 +23,9 @@ const maxClockSkew = 10 * time.Minute
 
 // markerPlan holds the end of each selected series, and the names of those that a marker cannot correct.
 type markerPlan struct {
-	markers                []client.Reading
+	markers []client.Reading
+	// successorMarkers end the values that successors still held when the selected series began.
+	successorMarkers       []client.Reading
 	unmatched, overlapping []string
 }
 
@@ -48,14 +50,18 @@ func (c *endSeriesCommand) Run(ctx context.Context) error {
 	plan, err := c.planMarkers(ctx, cluster)
 	markers := plan.markers
 	if err == nil && c.Confirm {
-		err = writeMarkers(ctx, cluster, markers)
+		if err = writeMarkers(ctx, cluster, plan.successorMarkers); err == nil { // A repetition skips the series that have ended.
+			err = writeMarkers(ctx, cluster, markers)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	fmt.Printf("%s %d series.\n", map[bool]string{true: "Ended", false: "This would end"}[c.Confirm], len(markers))
-	for _, marker := range markers[:min(len(markers), maxListedSeries)] {
-		fmt.Printf("  %s at %s\n", labels.FromMap(marker.Labels), marker.Time.UTC().Format(time.RFC3339Nano))
+	printMarkers(markers)
+	if len(plan.successorMarkers) > 0 {
+		fmt.Printf("%d successors have earlier readings too. Their last earlier value ends where the old series begins:\n", len(plan.successorMarkers))
+		printMarkers(plan.successorMarkers)
 	}
 	if len(plan.unmatched) > 0 {
 		err = fmt.Errorf("%d series stay open, because no successor has a reading since their last: %s", len(plan.unmatched), formatList(plan.unmatched))
@@ -68,6 +74,12 @@ func (c *endSeriesCommand) Run(ctx context.Context) error {
 		err = errors.Join(err, errNotConfirmed)
 	}
 	return err
+}
+
+func printMarkers(markers []client.Reading) {
+	for _, marker := range markers[:min(len(markers), maxListedSeries)] {
+		fmt.Printf("  %s at %s\n", labels.FromMap(marker.Labels), marker.Time.UTC().Format(time.RFC3339Nano))
+	}
 }
 
 func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Client) (plan markerPlan, err error) {
@@ -83,17 +95,21 @@ func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Clie
 		if maps.Equal(successor, last.Labels) { // The selectors also match the new series.
 			continue
 		}
-		isOverlapping, err := detectOverlap(ctx, cluster, last, successor)
+		isOverlapping, handover, err := detectOverlap(ctx, cluster, last, successor)
 		end, isFound := last.Time, true
 		if isOverlapping {
 			plan.overlapping = append(plan.overlapping, labels.FromMap(last.Labels).String())
 		} else if err == nil {
 			end, isFound, err = findFirstReading(ctx, cluster, successor, last.Time)
 		}
+		isMatched := isFound && end.Before(limit)
+		if isMatched && !handover.IsZero() && handover.Before(end) { // At end, the successor has a reading.
+			plan.successorMarkers = append(plan.successorMarkers, client.Reading{Labels: successor, Time: handover})
+		}
 		switch {
 		case err != nil:
 			return plan, err
-		case !isFound || !end.Before(limit):
+		case !isMatched:
 			plan.unmatched = append(plan.unmatched, labels.FromMap(last.Labels).String())
 		case end.Equal(last.Time): // A marker at that time would overwrite the last reading.
 			plan.markers = append(plan.markers, client.Reading{Labels: last.Labels, Time: end.Add(time.Nanosecond)})
@@ -128,13 +144,17 @@ func (c *endSeriesCommand) listOpenSeries(ctx context.Context, cluster *client.C
 }
 
 // detectOverlap reports whether successor has a value from between two readings of the series of last. A tag may return to an
-// earlier value, so readings from before that series began are no overlap.
-func detectOverlap(ctx context.Context, cluster *client.Client, last client.Reading, successor client.Labels) (bool, error) {
+// earlier value, so readings from before that series began are no overlap. If the last of those is no staleness marker, its value
+// would count beside that series, and handover is the time of that series' next reading. Otherwise handover is zero.
+func detectOverlap(ctx context.Context, cluster *client.Client, last client.Reading, successor client.Labels) (isOverlapping bool, handover time.Time, err error) {
 	earlier, isFound, err := findValueBefore(ctx, cluster, successor, last.Time)
 	if isFound {
-		_, isFound, err = findValueBefore(ctx, cluster, last.Labels, earlier.Add(time.Nanosecond))
+		_, isOverlapping, err = findValueBefore(ctx, cluster, last.Labels, earlier.Add(time.Nanosecond))
 	}
-	return isFound, err
+	if isFound && !isOverlapping && err == nil {
+		handover, _, err = findFirstReading(ctx, cluster, last.Labels, earlier.Add(time.Nanosecond))
+	}
+	return isOverlapping, handover, err
 }
 
 // findValueBefore returns the time of the last reading before end of the series with exactly those labels, unless that is a staleness marker.

@@ -11,6 +11,10 @@
 The first version took any earlier reading of the successor for an overlap. An independent model's test of the fix showed that this is wrong for a tag that returns to an earlier value, so the old series must now have a reading before that one (`TestEndSeriesTakesNoEarlierHistoryForAnOverlap`).
 A tag that has alternated twice without `end-series` is still reported as an overlap.
 
-**Cost.** One more query per series, and two if its successor has earlier readings.
+That rule missed an overlap if all readings of the old series lie between two of its successor's: ten minutes counted as fourteen. The readings cannot tell that from a tag that returns,
+but in both cases the successor's earlier value must not last into the old series. So a second marker ends it at the old series' first reading, and nothing needs to be reported (`TestEndSeriesEndsAnEarlierValueOfTheSuccessor`).
+Those markers are written first, because a repeated command skips the series that have ended.
+
+**Cost.** One more query per series, and three or more if its successor has earlier readings.
 
 **Tests.** `TestEndSeriesIgnoresFutureReadingsAndReportsAnOverlap`. `TestEndSeriesEndsNumbersAndStrings` and `TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins` had required that strings stay open, and now require their markers.

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/harness"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // Each turbine gives 1,000 kW for one hour, and changes a tag in that hour. The readings alone look like those of two sources.
@@ -125,14 +124,17 @@ func TestEndSeriesTakesNoEarlierHistoryForAnOverlap(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEndSeriesMissesAnOverlapBetweenTwoReadingsOfTheSuccessor(t *testing.T) {
+func TestEndSeriesEndsAnEarlierValueOfTheSuccessor(t *testing.T) {
 	runInParallel(t)
 	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
-	requireWrite(t, node, "", strings.ReplaceAll("m,owner=b v=1 T3\nm,owner=a v=1 T4\nm,owner=b v=1 T9\n", "T", "170000000000000000"), http.StatusNoContent)
-	output, err := node.Run("end-series", `{owner="a"}`, "--successor", "owner=b", "--confirm")
-	var result error
-	if err == nil && !strings.Contains(output, ".000000005Z") {
-		result = fmt.Errorf("the command printed %q, expected an end at the last reading, or a failure", output)
+	requireWrite(t, node, "", "m,owner=b v=60 1699920000000000000\nm,owner=a v=60 1699920060000000000\nm,owner=b v=60 1699920300000000000\n", http.StatusNoContent)
+	for _, expected := range []string{"Ended 1 series", "Ended 0 series"} {
+		if output, err := node.Run("end-series", `{owner="a"}`, "--successor", "owner=b", "--confirm"); err != nil || !strings.Contains(output, expected) {
+			t.Fatalf("the command printed %q with the error %v, expected %q", output, err, expected)
+		}
 	}
-	knownissue.ExpectFailure(t, result)
+	output, err := node.Run("export", "v", "--group-by", "", "--max-gap", "11m", "--functions", "integral", "--start", "1699920000", "--end", "1699920600")
+	if err != nil || !strings.HasSuffix(strings.TrimSpace(output), ",10") {
+		t.Errorf("ten minutes of 60 have the integral %q with the error %v, expected 10", output, err)
+	}
 }
