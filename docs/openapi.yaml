@@ -501,6 +501,7 @@ paths:
         - {name: "match[]", in: query, schema: {type: array, items: {type: string}}, description: "Selectors. The reply is 400 if readings of their series have expired between start and end"}
         - {$ref: "#/components/parameters/start"}
         - {$ref: "#/components/parameters/end"}
+        - {$ref: "#/components/parameters/consistency"}
       responses:
         "200": {description: The policies of readings and rollups, content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}

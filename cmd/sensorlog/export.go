@@ -77,6 +77,10 @@ func (c *exportCommand) openReadings(ctx context.Context, format string) (*readR
 	return result, nil
 }
 
+func isExpiryRefusal(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), "only rollups") || strings.Contains(err.Error(), "retention has removed"))
+}
+
 func (c *exportCommand) checkReadingsFloor(ctx context.Context, start time.Time, form url.Values) error {
 	var status retention.Status
 	err := c.callAdmin(ctx, http.MethodGet, "/api/v1/retention", statusTimeout, &status)
@@ -86,9 +90,12 @@ func (c *exportCommand) checkReadingsFloor(ctx context.Context, start time.Time,
 	case err != nil:
 	case start.Before(floor) && len(status.Keep) > 0: // Only the shards know the floors of kept series.
 		floor, err = time.Time{}, c.callAdmin(ctx, http.MethodGet, checkPath, statusTimeout, &status)
-	case !start.Before(floor) && c.Consistency == "leader":
+	case !start.Before(floor):
+		if c.Consistency == "follower" {
+			checkPath += "&consistency=follower"
+		}
 		// The node may have missed a rise of the floor, which the shards then report. An election must not fail a complete export.
-		if refusal := c.callAdmin(ctx, http.MethodGet, checkPath, statusTimeout, &status); strings.Contains(fmt.Sprint(refusal), "only rollups") {
+		if refusal := c.callAdmin(ctx, http.MethodGet, checkPath, statusTimeout, &status); isExpiryRefusal(refusal) {
 			err = refusal
 		}
 	}

@@ -46,17 +46,19 @@ func TestTimeZoneIsAppliedOrRefused(t *testing.T) {
 }
 
 func TestExportAsksTheShardsOfANodeWithoutAFloor(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/api/v1/retention" && request.FormValue("match[]") != "" {
-			http.Error(response, "only rollups are retained", http.StatusBadRequest)
-			return
+	for refusal, consistency := range map[string]string{"only rollups are retained": "leader", "retention has removed the readings": "follower"} {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/api/v1/retention" && request.FormValue("match[]") != "" {
+				http.Error(response, refusal, http.StatusBadRequest)
+				return
+			}
+			response.(http.Flusher).Flush()
+			fmt.Fprintln(response, "{}")
+		}))
+		t.Cleanup(server.Close)
+		if err := runQueryCommand(t, server.URL, "export power --start 2024-04-01 --consistency "+consistency); !strings.Contains(fmt.Sprint(err), refusal) {
+			t.Errorf("error %v, expected the refusal of the shards", err)
 		}
-		response.(http.Flusher).Flush()
-		fmt.Fprintln(response, "{}")
-	}))
-	defer server.Close()
-	if err := runQueryCommand(t, server.URL, "export power --start 2024-04-01"); !strings.Contains(fmt.Sprint(err), "only rollups") {
-		t.Errorf("error %v, expected the refusal of the shards", err)
 	}
 }
 

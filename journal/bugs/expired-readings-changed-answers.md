@@ -19,7 +19,6 @@ but a turbine that has stood still since before the floor showed 100% availabili
 
 **Left open.** A series whose strings have *all* expired, and none of whose numbers have, still looks intact to a late selector. Telling them apart needs a record per series of what expired,
 which existing data lacks. Leaving every existing series its floor would end the import of history into them. `TestKnownIssueLaterSelectorMissesStringsThatHaveAllExpired` shows it.
-Two checks still start from the node's map, for the seconds in which it is outdated: that of a plain InfluxQL `SELECT` with an expired `WHERE` field, and that of an export below the rollups floor.
 
 **Tests.** `TestExpiredReadingThatCouldChangeAnAnalysisIsRefused`, `TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired`, `TestExportAsksTheShardsOfANodeWithoutAFloor` and `TestLaterSelectorLeavesTheFloorOfASeriesWithAnEarlierString`.
 `TestEveryWayToAnAnswerAgrees` asks nine questions in 29 forms: through each API, twice, whole and split, on a held snapshot, and on three states of retention with three maps each.

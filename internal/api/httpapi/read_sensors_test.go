@@ -2,12 +2,17 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 	"github.com/juniper-grid/sensorlog/test/knownissue"
@@ -172,7 +177,10 @@ func TestKnownIssueIntactEventLogIsRefusedAfterALaterSelector(t *testing.T) {
 }
 
 func TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired(t *testing.T) {
-	node := newAPINode(t, newHistoryCluster(t, 0, true, "power"), cachedRetention{floors: historyFloors, hasKeep: true})
+	cluster := newHistoryCluster(t, 0, true, "power")
+	node := newAPINode(t, cluster, cachedRetention{floors: historyFloors, hasKeep: true})
+	earlierFloors := store.Floors{Readings: historyStart * 1e9, Rollups: noFloors.Rollups}
+	outdatedMaps := []cachedRetention{{floors: noFloors}, {floors: historyFloors}, {floors: noFloors, hasKeep: true}, {floors: earlierFloors, hasKeep: true}}
 	for statement, isRefused := range map[string]bool{
 		"power FROM scada WHERE status = 0": true, "power FROM scada WHERE status = 0 OR turbine = 't1'": true,
 		"power FROM scada WHERE status = 0 ORDER BY time DESC LIMIT 1": false, "power FROM scada WHERE status = 0 LIMIT 1": true,
@@ -183,6 +191,24 @@ func TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired(t *testing.T) {
 	} {
 		if refusal := node.fetchAnswer("/query?q=SELECT "+statement, new(any)); strings.Contains(refusal, "only rollups") != isRefused {
 			t.Errorf("SELECT %s has the refusal %q, expected one: %v", statement, refusal, isRefused)
+		}
+		for _, outdated := range outdatedMaps { // Such a node may also refuse a descending LIMIT that the retained rows would fill.
+			refusal := newAPINode(t, cluster, outdated).fetchAnswer("/query?q=SELECT "+statement, new(any))
+			if strings.Contains(refusal, "only rollups") != isRefused && (isRefused || !strings.Contains(statement, "DESC")) {
+				t.Errorf("with the map %+v, SELECT %s has the refusal %q, expected one: %v", outdated, statement, refusal, isRefused)
+			}
+		}
+	}
+}
+
+func TestShardsRefuseARangeBelowTheRollupsFloor(t *testing.T) {
+	cluster := newHistoryCluster(t, 0, false)
+	cluster.ApplyEverywhere(store.EncodeRetention(historyFloors.Readings, historyFloors.Readings))
+	for _, start := range []int64{historyFloors.Readings - 1, historyFloors.Readings} {
+		request := query.Request{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, row.FieldLabel, "power")}}, Range: segment.From(start), NeedsWholeRange: true}
+		err := cluster.Services[0].CheckReadingsRetained(t.Context(), request, noFloors)
+		if strings.Contains(fmt.Sprint(err), "retention has removed") != (start < historyFloors.Readings) {
+			t.Errorf("the check from %d gave %v, expected a refusal only below %d", start, err, historyFloors.Readings)
 		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 const deletionCountTimeout = 10 * time.Second
 
 func registerRetentionRoutes(routes *routeTable, service *retention.Service, queries *query.Service) {
-	routes.addNative("GET /api/v1/retention", roleRead, []string{"match[]", "start", "end"}, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("GET /api/v1/retention", roleRead, []string{"match[]", "start", "end", "consistency"}, func(response http.ResponseWriter, request *http.Request) {
 		if err := checkReadingsRetained(request, service, queries); err != nil {
 			writeQueryError(response, err)
 			return
@@ -86,7 +86,8 @@ func checkReadingsRetained(request *http.Request, service *retention.Service, qu
 		return fmt.Errorf("%w: retention has removed the readings before %s", query.ErrInvalid, time.Unix(0, service.WriteFloor()).UTC().Format(time.RFC3339))
 	}
 	floors, _ := service.LoadSettings()
-	return queries.CheckReadingsRetained(request.Context(), read, floors) // This node may have missed a rise of the floor.
+	read.NeedsWholeRange = true // This node may have missed a rise of a floor.
+	return queries.CheckReadingsRetained(request.Context(), read, floors)
 }
 
 func writeDeletionResult(response http.ResponseWriter, result any, err error) {

@@ -27,6 +27,8 @@ type rowScan struct {
 	consume    rowConsumer
 	isLimited  bool
 	onlyGroups map[*group]bool // Nil means all.
+	// conditionFields is Request.ConditionFields of the reads.
+	conditionFields []string
 	// consumeUnordered, if set, replaces consume. It receives columns that have passed the filters, in any order.
 	consumeUnordered func(*group, *column) error
 }
@@ -89,18 +91,17 @@ func (s *selection) isRetained(calls []*aggregateCall, times row.TimeRange) (boo
 }
 
 // readFiltered is readRange, but refuses to read kept readings if a field of the condition has expired at their time.
-// Without kept series, whole rows expire, and a read returns the others.
+// Without kept series, whole rows expire, and a read returns the others. If this node's retention is outdated, the shards refuse.
 func (r *rowScan) readFiltered() error {
+	for _, name := range r.conditionNames {
+		if _, isField := r.fieldSlots[name.Val]; isField {
+			r.conditionFields = append(r.conditionFields, name.Val)
+		}
+	}
 	if !r.retention.HasKeptSeries() {
 		return r.readRange(r.times)
 	}
-	var fields []string
-	for _, name := range r.conditionNames {
-		if _, isField := r.fieldSlots[name.Val]; isField {
-			fields = append(fields, name.Val)
-		}
-	}
-	refusal := r.checkRetained(fields, r.times)
+	refusal := r.checkRetained(r.conditionFields, r.times)
 	if refusal == nil {
 		return r.readRange(r.times)
 	} else if !errors.Is(refusal, query.ErrInvalid) {
@@ -122,10 +123,8 @@ func (r *rowScan) readFiltered() error {
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil || archived.Max >= r.times.Max {
 		return err
-	} else if len(incompleteGroups) == 0 {
-		return r.readRange(r.times)
 	}
 	consume := r.consume
 	r.consume = func(owner *group, input *frame) error {
@@ -297,6 +296,7 @@ func (r *rowScan) readSlice(selectors selectorUnion, times row.TimeRange, limitB
 	if err != nil {
 		return result, err
 	}
+	request.ConditionFields = r.conditionFields
 	loaded := r.newBatch()
 	defer loaded.release()
 	err = r.service.Readings(r.ctx, request, r.newCollector(loaded, limitBytes))

@@ -252,6 +252,9 @@ func (w *worker) processShard(task *shardTask) error {
 	if w.snapshot.HasStubs() {
 		w.reader.SetObjectAccess(store.ObjectAccess{Context: w.ctx, Block: w.waitForObject})
 	}
+	if err := w.checkWholeRange(); err != nil {
+		return err
+	}
 	if w.changes != nil {
 		return w.changes.sendChanges(task)
 	}
@@ -298,7 +301,9 @@ func (w *worker) processSource(selection catalog.Selection) (err error) {
 	}
 	switch w.plan.Operation {
 	case plan.OperationReadings:
-		err = w.copyReadings(selection)
+		if err = w.checkConditionFields(selection); err == nil {
+			err = w.copyReadings(selection)
+		}
 	case plan.OperationLatest:
 		err = w.copyLatest(selection)
 	case plan.OperationSeries:

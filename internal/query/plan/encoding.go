@@ -68,15 +68,16 @@ func AppendRequest(dst []byte, p *Plan, assigned Assignment) []byte {
 		dst = appendFeedRound(dst, p.Feed, assigned.Shards)
 	}
 	if p.ChecksRetention {
-		dst = wire.AppendBool(dst, true)
+		dst = wire.AppendBool(wire.AppendBool(dst, true), p.NeedsWholeRange)
 	}
-	if hasReadOptions(p.Operation) && (p.NeedsAllReadings || aggregation.FarmKey != "") { // Earlier releases ignore these bytes.
+	if hasReadOptions(p.Operation) && (p.NeedsAllReadings || aggregation.FarmKey != "" || len(p.ConditionFields) > 0) { // Earlier releases ignore these bytes.
 		dst = wire.AppendStrings(wire.AppendBool(dst, p.NeedsAllReadings), aggregation.FarmKey)
+		dst = wire.AppendStrings(wire.AppendUvarints(dst, uint64(len(p.ConditionFields))), p.ConditionFields...)
 	}
 	return dst
 }
 
-// hasReadOptions reports whether a request may end in NeedsAllReadings and FarmKey.
+// hasReadOptions reports whether a request may end in NeedsAllReadings, FarmKey and ConditionFields.
 func hasReadOptions(operation Operation) bool {
 	return operation <= OperationAggregate || operation == OperationLabelValues
 }
@@ -145,9 +146,13 @@ func DecodeRequest(encoded []byte) (*Plan, Assignment, error) {
 	}
 	if p.Operation == OperationSeries && decoder.Len() > 0 {
 		p.ChecksRetention = decoder.Bool()
+		p.NeedsWholeRange = p.ChecksRetention && decoder.Len() > 0 && decoder.Bool()
 	}
 	if hasReadOptions(p.Operation) && decoder.Len() > 0 {
 		p.NeedsAllReadings, aggregation.FarmKey = decoder.Bool(), string(decoder.Bytes())
+		for range decoder.Count() {
+			p.ConditionFields = append(p.ConditionFields, string(decoder.Bytes()))
+		}
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, Assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -39,6 +39,11 @@ type Request struct {
 	FiltersLabels bool
 	// NeedsAllReadings makes Readings and Latest fail if only rollups of a series are left in a part of Range. Release 0.6.0 ignores it.
 	NeedsAllReadings bool
+	// ConditionFields makes Readings fail if a source has a kept reading in Range at whose time a field with one of these names has expired.
+	// Release 0.6.0 ignores it.
+	ConditionFields []string
+	// NeedsWholeRange makes CheckReadingsRetained also fail if Range starts where not even rollups are left. Release 0.6.0 ignores it.
+	NeedsWholeRange bool
 }
 
 // ClockSlack is how far past the node's clock a range ends that implies "until now".

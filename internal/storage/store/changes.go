@@ -203,7 +203,7 @@ func (s *Snapshot) findEntries(index topology.LogIndex, retained []MemtableRefer
 // IterateRows yields the rows that retention has not removed, each with its log index. Deletions, and the floors of their series, may hide their values.
 func (r *EntryReader) IterateRows() iter.Seq2[topology.LogIndex, row.Row] {
 	return func(yield func(topology.LogIndex, row.Row) bool) {
-		floor := r.snapshot.findLeastReadingsFloor()
+		floor := r.snapshot.FindLeastReadingsFloor()
 		if r.IncludesExpired {
 			floor = r.snapshot.floors.Rollups
 		}

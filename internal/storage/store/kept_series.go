@@ -140,8 +140,8 @@ func (s *Snapshot) findReadingsFloor(source row.SourceID, field row.FieldIndex) 
 	return s.floors.Readings
 }
 
-// findLeastReadingsFloor returns a timestamp below which no series is readable.
-func (s *Snapshot) findLeastReadingsFloor() int64 {
+// FindLeastReadingsFloor returns a timestamp below which no series is readable.
+func (s *Snapshot) FindLeastReadingsFloor() int64 {
 	if s.keep.HasSelectors() {
 		return s.floors.Rollups
 	}

@@ -40,7 +40,7 @@ func (r *Reader) attach(s *Snapshot) {
 	if s.cache != nil {
 		latestCache, windowCache = &s.cache.latest, &s.cache.windows
 	}
-	r.latest.Attach(&r.layers, latestCache, s.store.shared.nameOrders, s.findLeastReadingsFloor())
+	r.latest.Attach(&r.layers, latestCache, s.store.shared.nameOrders, s.FindLeastReadingsFloor())
 	r.windows.Attach(windowSource{r}, r.layers.State(), windowCache, s.floors.Readings)
 }
 

@@ -248,6 +248,6 @@ func (r *Reader) resumeObjectAccess(access ObjectAccess, err error) (needsObject
 
 func (r *Reader) newUncachedLatest() *latest.Reader {
 	uncached := new(latest.Reader)
-	uncached.Attach(&r.layers, nil, r.snapshot.store.shared.nameOrders, r.snapshot.findLeastReadingsFloor())
+	uncached.Attach(&r.layers, nil, r.snapshot.store.shared.nameOrders, r.snapshot.FindLeastReadingsFloor())
 	return uncached
 }
