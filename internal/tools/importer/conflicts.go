@@ -44,12 +44,13 @@ const (
 
 // comparedReading is a reading of the files that the cluster may have.
 type comparedReading struct {
-	timestamp int64
-	valueHash uint64
-	position  position
-	block     *omissions
-	index     int32 // In its block.
-	series    uint32
+	timestamp  int64
+	valueHash  uint64
+	position   position
+	block      *omissions // Nil once the reading is deferred.
+	blockIndex int32      // Among the compared blocks.
+	index      int32      // In its block.
+	series     uint32
 	// isFinal is false if a later row overwrites it. isStored is set once the cluster has returned it.
 	isFinal, isStored bool
 }
@@ -63,6 +64,9 @@ type comparison struct {
 	readings   []comparedReading
 	blocks     []*omissions
 	output     *omissionFile
+	// comparedTimes holds, by series, the range of the readings that earlier windows have compared.
+	comparedTimes []row.TimeRange
+	deferred      *deferredReadings
 
 	conflicts reader.Findings
 	// equalCounts holds the number of readings of each file that the cluster has with the same value.
@@ -83,6 +87,8 @@ func (j *job) compareFiles(ctx context.Context, state *checkpoint) (*comparison,
 	if c.output, err = createOmissionFile(); err != nil {
 		return c, err
 	}
+	c.deferred = newDeferredReadings(j.duplicates.candidateTimes, j.windowLimit/2)
+	defer c.deferred.records.discardRecords()
 	blockIndex := -1
 	err = j.visitAllBlocks(ctx, func(fileIndex int, b *reader.Block) error {
 		if blockIndex++; state.isAcknowledged(blockIndex) {
@@ -91,13 +97,16 @@ func (j *job) compareFiles(ctx context.Context, state *checkpoint) (*comparison,
 		if err := c.addBlock(fileIndex, b); err != nil {
 			return err
 		}
-		if len(c.readings) < maxWindowReadings && len(c.blocks) < maxWindowBlocks {
+		if len(c.readings) < j.windowLimit && len(c.blocks) < maxWindowBlocks {
 			return nil
 		}
 		return c.flushWindow(ctx)
 	})
 	if err == nil {
 		err = c.flushWindow(ctx)
+	}
+	if err == nil {
+		err = c.compareDeferred(ctx)
 	}
 	if err == nil {
 		err = c.output.rewind()
@@ -142,7 +151,7 @@ func (c *comparison) addBlock(fileIndex int, b *reader.Block) error {
 	if err := c.duplicates.markOverwritten(fileIndex, b, overwritten); err != nil {
 		return err
 	}
-	omitted := &omissions{omissionHeader{RowsHash: xxh3.Hash(b.Rows)}, newReadingMask(b)}
+	omitted := &omissions{omissionHeader{RowsHash: xxh3.Hash(b.Rows)}, newReadingMask(b), c.output.blockCount + int32(len(c.blocks))}
 	c.blocks = append(c.blocks, omitted)
 	c.addReadings(fileIndex, b, omitted, overwritten)
 	return nil
@@ -160,13 +169,16 @@ func (c *comparison) addReadings(fileIndex int, b *reader.Block, omitted *omissi
 			}
 			c.readings = append(c.readings, comparedReading{
 				timestamp: current.Timestamp(), valueHash: hashValue(cursor.Value), position: newPosition(fileIndex, line),
-				block: omitted, index: readingIndex, series: series, isFinal: !unsent.contains(int(readingIndex)),
+				block: omitted, blockIndex: omitted.blockIndex, index: readingIndex, series: series, isFinal: !unsent.contains(int(readingIndex)),
 			})
 		}
 	}
 }
 
 func (c *comparison) flushWindow(ctx context.Context) error {
+	if err := c.deferOverlappingReadings(); err != nil {
+		return err
+	}
 	if err := c.compareReadings(ctx, c.readings); err != nil {
 		return err
 	}
@@ -238,6 +250,7 @@ func (c *comparison) querySelection(ctx context.Context, selector string, readin
 	}
 	var labels client.Labels
 	var unvisited []comparedReading
+	var recordError error
 	err = c.visitStored(ctx, c.Client.Readings, selector, times, func(stored client.Reading) bool {
 		if reflect.ValueOf(stored.Labels).Pointer() != reflect.ValueOf(labels).Pointer() { // The readings of a series share one map.
 			labels, unvisited = stored.Labels, nil
@@ -247,31 +260,34 @@ func (c *comparison) querySelection(ctx context.Context, selector string, readin
 		}
 		for timestamp := stored.Time.UnixNano(); len(unvisited) > 0 && unvisited[0].timestamp <= timestamp; unvisited = unvisited[1:] {
 			if unvisited[0].timestamp == timestamp && !unvisited[0].isStored {
-				c.recordStored(&unvisited[0], stored)
+				if recordError = c.recordStored(&unvisited[0], stored); recordError != nil {
+					return false
+				}
 			}
 		}
 		remainingCount--
 		return remainingCount > 0
 	})
-	return remainingCount > 0, err
+	return remainingCount > 0, cmp.Or(err, recordError)
 }
 
-func (c *comparison) recordStored(reading *comparedReading, stored client.Reading) {
+func (c *comparison) recordStored(reading *comparedReading, stored client.Reading) error {
 	reading.isStored = true
-	reading.block.mask.add(int(reading.index))
 	value := convertStoredValue(stored.Value)
-	if !reading.isFinal || hashValue(value) == reading.valueHash || c.isSameEnd(reading, stored) { // An overwritten reading is never written, so it cannot conflict.
-		reading.block.EqualCount++
+	isEqual := !reading.isFinal || hashValue(value) == reading.valueHash || c.isSameEnd(reading, stored) // An overwritten reading is never written, so it cannot conflict.
+	if isEqual {
 		c.equalCounts[reading.position.fileIndex()]++
-		return
-	}
-	reading.block.KeptCount++
-	if c.conflicts.Count++; len(c.conflicts.Examples) < maxConflictExamples {
+	} else if c.conflicts.Count++; len(c.conflicts.Examples) < maxConflictExamples {
 		c.conflicts.Examples = append(c.conflicts.Examples, reader.Finding{
 			Path: c.files[reading.position.fileIndex()].Path(), Line: reading.position.line(),
 			Message: fmt.Sprintf("%.64q at %s is stored as %.64s", stored.Labels[row.FieldLabel], stored.Time.UTC().Format(time.RFC3339Nano), value),
 		})
 	}
+	if reading.block == nil {
+		return c.output.amendBlock(reading.blockIndex, reading.index, isEqual)
+	}
+	reading.block.addReading(reading.index, isEqual)
+	return nil
 }
 
 // isSameEnd reports whether reading is the end of an event, and stored is another spelling of that time.

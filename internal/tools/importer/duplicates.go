@@ -20,6 +20,8 @@ const (
 	filterBitCount = 1 << 27
 	// maxPartitionReadings bounds the memory of the search, at about 80 bytes per reading.
 	maxPartitionReadings = 1 << 20
+	// candidateSampleInterval is the mean number of readings per element of candidateTimes.
+	candidateSampleInterval = 2048
 	// lineBits is the part of a position that holds the line.
 	lineBits = 40
 )
@@ -41,8 +43,10 @@ type duplicateFinder struct {
 	index *seriesIndex
 	// filter has a bit for the hashRow of each candidate row. It is nil without candidates.
 	filter        []uint64
-	lastCandidate position   // Where the second pass ends.
-	blockStarts   []position // Of the first row of each block that has one.
+	lastCandidate position // Where the second pass ends.
+	// candidateTimes has the timestamps of about one in candidateSampleInterval readings of the candidate rows.
+	candidateTimes []int64
+	blockStarts    []position // Of the first row of each block that has one.
 	// occurrences is partitioned by hashRow, and overwritten, which holds values of readingAddress, by the index in blockStarts.
 	occurrences, overwritten *spillFile
 	partitionLimit           int64
@@ -119,8 +123,8 @@ func (d *duplicateFinder) noteBlock(fileIndex int, b *reader.Block) {
 		d.blockStarts = append(d.blockStarts, newPosition(fileIndex, b.Lines[0]))
 	}
 	for line, current := range b.AllRows() {
-		timestamp, isCandidate := current.Timestamp(), false
-		for _, series := range d.index.resolveRow(current) {
+		timestamp, isCandidate, indexes := current.Timestamp(), false, d.index.resolveRow(current)
+		for _, series := range indexes {
 			times := &d.index.series[series].times
 			isCandidate = isCandidate || times.Contains(timestamp)
 			times.Min, times.Max = min(times.Min, timestamp), max(times.Max, timestamp)
@@ -132,8 +136,12 @@ func (d *duplicateFinder) noteBlock(fileIndex int, b *reader.Block) {
 			d.filter = make([]uint64, filterBitCount/64)
 		}
 		key, _ := current.Names()
-		bit := hashRow(key, timestamp) % filterBitCount
+		hash := hashRow(key, timestamp)
+		bit := hash % filterBitCount
 		d.filter[bit/64] |= 1 << (bit % 64)
+		for range (len(indexes) + int(hash>>32%candidateSampleInterval)) / candidateSampleInterval {
+			d.candidateTimes = append(d.candidateTimes, timestamp)
+		}
 		d.lastCandidate = newPosition(fileIndex, line)
 	}
 }

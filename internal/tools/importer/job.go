@@ -26,6 +26,8 @@ type job struct {
 	// definesSeries tells, for each block of all files, whether some series first occurs in it.
 	definesSeries []bool
 	unsettled     *batchDirectory
+	// windowLimit is the number of readings from which a comparison's window is full.
+	windowLimit int
 }
 
 // positionSet is a sparse bit set.
@@ -37,7 +39,7 @@ func (s positionSet) contains(at position) bool { return s[at/64]&(1<<(at%64)) !
 func newJob(config *Config, files []*reader.File) *job {
 	index := newSeriesIndex()
 	return &job{
-		Config: config, files: files, index: index, duplicates: newDuplicateFinder(index),
+		Config: config, files: files, index: index, duplicates: newDuplicateFinder(index), windowLimit: maxWindowReadings,
 		summary: Summary{IsDryRun: config.Client == nil}, mergeErrors: map[int]error{}, refusedRows: positionSet{},
 	}
 }
@@ -126,7 +128,7 @@ func (j *job) loadFiles(ctx context.Context) error {
 	if j.OnConflict != OverwriteStored || len(j.mergeErrors) > 0 {
 		compared, err := j.compareFiles(ctx, state)
 		if compared.output != nil {
-			defer compared.output.file.Close()
+			defer compared.output.close()
 		}
 		if err := j.checkComparison(compared, err); err != nil {
 			return err
@@ -182,7 +184,7 @@ func (j *job) rewriteAbsentReadings(ctx context.Context, state *checkpoint) erro
 	progress := newCheckpoint()
 	compared, err := j.compareFiles(ctx, progress)
 	if compared.output != nil {
-		defer compared.output.file.Close()
+		defer compared.output.close()
 	}
 	if isForbidden(err) && j.OnConflict == OverwriteStored {
 		return fmt.Errorf("every batch has been written, but finding readings that were deleted since the interruption needs the role read; "+

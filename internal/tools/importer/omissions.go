@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/bits"
 	"os"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,7 +33,18 @@ func (m readingMask) countReadings() (readingCount int64) {
 // omissions holds the readings of one block that the cluster already has a value for.
 type omissions struct {
 	omissionHeader
-	mask readingMask
+	mask       readingMask
+	blockIndex int32 // Among the blocks of an omissionFile.
+}
+
+// addReading omits the reading with the given index, whose stored value is equal or else kept.
+func (o *omissions) addReading(index int32, isEqual bool) {
+	o.mask.add(int(index))
+	if isEqual {
+		o.EqualCount++
+	} else {
+		o.KeptCount++
+	}
 }
 
 type omissionHeader struct {
@@ -45,6 +57,10 @@ type omissionFile struct {
 	file   *os.File
 	output *bufio.Writer
 	input  *bufio.Reader
+	// blockCount is the number of written blocks, or of read ones after rewind.
+	blockCount int32
+	// amendments is partitioned by block. A record is the little-endian uint32 index<<1 | is_kept.
+	amendments *spillFile
 }
 
 func createOmissionFile() (*omissionFile, error) {
@@ -52,10 +68,26 @@ func createOmissionFile() (*omissionFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &omissionFile{file: file, output: bufio.NewWriter(file), input: bufio.NewReader(file)}, nil
+	return &omissionFile{file: file, output: bufio.NewWriter(file), input: bufio.NewReader(file), amendments: newSpillFile()}, nil
+}
+
+func (f *omissionFile) close() {
+	_ = f.file.Close() // Nothing reads the file again.
+	f.amendments.discardRecords()
+}
+
+// amendBlock is omissions.addReading for a block that is already written.
+func (f *omissionFile) amendBlock(blockIndex, index int32, isEqual bool) error {
+	record := uint32(index) << 1
+	if !isEqual {
+		record |= 1
+	}
+	var encoded [4]byte
+	return f.amendments.appendRecord(int(blockIndex), binary.LittleEndian.AppendUint32(encoded[:0], record))
 }
 
 func (f *omissionFile) writeBlock(omitted *omissions) error {
+	f.blockCount++
 	_ = binary.Write(f.output, binary.LittleEndian, omitted.omissionHeader) // The next write returns its error.
 	_, err := f.output.Write(omitted.mask)
 	return err
@@ -66,6 +98,7 @@ func (f *omissionFile) rewind() error {
 	if err := f.output.Flush(); err != nil {
 		return err
 	}
+	f.blockCount = 0
 	_, err := f.file.Seek(0, io.SeekStart)
 	return err
 }
@@ -80,7 +113,17 @@ func (f *omissionFile) readBlock(b *reader.Block) (*omissions, error) {
 	if err == nil {
 		_, err = io.ReadFull(f.input, omitted.mask)
 	}
-	return omitted, err
+	if err != nil {
+		return nil, err
+	}
+	f.blockCount++
+	return omitted, f.amendments.visitPartition(int(f.blockCount-1), func(records []byte) error {
+		for encoded := range slices.Chunk(records, 4) {
+			record := binary.LittleEndian.Uint32(encoded)
+			omitted.addReading(int32(record>>1), record&1 == 0)
+		}
+		return nil
+	})
 }
 
 // removeReadings removes the readings in mask, and the rows that have none left.

@@ -40,7 +40,7 @@ func (s *spillFile) appendRecord(partitionIndex int, record []byte) error {
 		return nil
 	}
 	if err := s.flushBuffers(); err != nil {
-		return fmt.Errorf("writing a temporary file for the search for duplicates; TMPDIR selects its directory: %w", err)
+		return fmt.Errorf("writing a temporary file for rows that are out of time order; TMPDIR selects its directory: %w", err)
 	}
 	return nil
 }
