@@ -82,6 +82,7 @@ func (e *Evaluator) analyzeSource(selection catalog.Selection) error {
 	if err == nil {
 		err = e.joiner.SetSource(selection, times)
 	}
+	e.reader.AnnounceFields(selection)
 	for index := 0; index < len(selection.Fields) && err == nil; index++ {
 		series := catalog.Selection{Source: selection.Source, Fields: selection.Fields[index : index+1]}
 		if err = e.switchField(series.Fields[0]); err != nil {

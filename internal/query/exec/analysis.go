@@ -40,6 +40,7 @@ func (f *readingFilter) ReserveMemory(sizeBytes int) error { return f.memory.Gro
 func (f *readingFilter) copySource(selection catalog.Selection) error {
 	f.beginSource(selection.Source)
 	err := f.joiner.SetSource(selection, f.plan.Range)
+	f.reader.AnnounceFields(selection)
 	for index := 0; index < len(selection.Fields) && err == nil; index++ {
 		f.selectField(selection.Fields[index])
 		series := catalog.Selection{Source: selection.Source, Fields: selection.Fields[index : index+1]}

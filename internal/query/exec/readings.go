@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
@@ -37,6 +39,8 @@ func (w *worker) listGaps(selection catalog.Selection) error {
 			return nil
 		})
 	}
+	slices.Sort(fields)
+	w.reader.AnnounceFields(catalog.Selection{Source: selection.Source, Fields: fields})
 	for index := 0; index < len(fields) && err == nil; index++ {
 		w.selectField(fields[index])
 		err = w.listGapsOfSeries(catalog.Selection{Source: selection.Source, Fields: fields[index : index+1]})

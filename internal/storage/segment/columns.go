@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
@@ -19,9 +20,10 @@ const (
 	entryHasGap      = 1
 	entrySparse      = 2
 	entryFlagBits    = 2
-	headerGuessBytes = 512
+	headerGuessBytes = 512 // It exceeds the longest header_length and lists.
 	columnGuessBytes = 256
 	wholeBlockBytes  = 12 << 10 // Up to this size, one read fetches a column set.
+	maxEntryBytes    = 2 * binary.MaxVarintLen64
 )
 
 type columnEntry struct {
@@ -40,8 +42,8 @@ type timestampList struct {
 // ColumnSet is the decoded header of a block.
 type ColumnSet struct {
 	lists         []timestampList
-	isShared      bool // The timestamps of the sole list belong to an earlier block.
-	columnsOffset int64
+	isShared      bool  // The timestamps of the sole list belong to an earlier block.
+	columnsOffset int64 // That of the column of entries[0].
 	entries       []columnEntry
 	// prefetched holds the payload from prefetchOffset on; see Reader.Prefetch.
 	prefetched     []byte
@@ -56,6 +58,14 @@ func (s *ColumnSet) FindList(index int) int { return int(s.entries[index].list) 
 
 // RowCount returns the number of timestamps in a list.
 func (s *ColumnSet) RowCount(list int) int { return s.lists[list].rowCount }
+
+// CountMinValues returns a lower bound of the number of values of the column that has the given index.
+func (s *ColumnSet) CountMinValues(index int) int {
+	if s.entries[index].sparse {
+		return 1
+	}
+	return s.RowCount(s.FindList(index))
+}
 
 // EstimateDecodedBytes returns the memory that the header and its prefetched columns take.
 func (s *ColumnSet) EstimateDecodedBytes() int {
@@ -115,8 +125,20 @@ func (s *ColumnSet) locateColumn(index int) Extent {
 	return Extent{Offset: start, Length: s.entries[index].end - start}
 }
 
+// HeaderPosition locates an entry of a block's header. The zero value locates the first.
+type HeaderPosition struct {
+	entryOffset, columnOffset int64
+	field                     int64 // The least index that the entry can have.
+}
+
 // ReadColumnSet decodes the header of the block at extent. It may omit the columns after lastField.
 func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.FieldIndex) error {
+	return r.ReadColumnRange(dst, extent, &HeaderPosition{}, 0, lastField)
+}
+
+// ReadColumnRange is ReadColumnSet without the columns before firstField. It reads the header from *start on, which must be zero or
+// the result of a call for the same block without a greater firstField, and advances *start past the omitted entries.
+func (r *Reader) ReadColumnRange(dst *ColumnSet, extent Extent, start *HeaderPosition, firstField, lastField row.FieldIndex) error {
 	// One read should fetch a small block up to the last column needed, if columns have a typical size.
 	prefix := Extent{Offset: extent.Offset, Length: min(extent.Length, headerGuessBytes+(int64(lastField)+1)*columnGuessBytes)}
 	if extent.Length > wholeBlockBytes {
@@ -127,25 +149,29 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 		return err
 	}
 	parser := NewParser(encoded)
-	header := Extent{Length: parser.Bounded(extent.Length)}
-	header.Offset = extent.Offset + int64(parser.offset)
-	encoded, err = r.data.read(r.file, header)
+	headerEnd := extent.Offset + parser.Bounded(extent.Length)
+	headerEnd += int64(parser.offset)
+	parser.data = encoded[:min(int64(len(encoded)), headerEnd-extent.Offset)]
+	dst.prefetched = dst.prefetched[:0]
+	dst.parseLists(&parser, extent, headerEnd)
+	if parser.failed {
+		return r.checkDecoding(parser.Finish("column set header"))
+	}
+	if start.entryOffset == 0 {
+		*start = HeaderPosition{entryOffset: extent.Offset + int64(parser.offset), columnOffset: dst.columnsOffset}
+	}
+	// The read exceeds the entries through lastField, unless it reaches the end of the header.
+	entriesOffset := start.entryOffset
+	encoded, err = r.data.read(r.file, Extent{Offset: entriesOffset, Length: min(headerEnd-entriesOffset, (int64(lastField)-start.field+1)*maxEntryBytes+1)})
 	if err != nil {
 		return err
 	}
 
 	parser = NewParser(encoded)
-	dst.prefetched = dst.prefetched[:0]
-	dst.parseLists(&parser, extent, header.end())
 	listBits := bits.Len(uint(len(dst.lists) - 1))
 	entries := dst.entries[:0]
-	end := dst.columnsOffset
-	for field := int64(0); parser.remaining() > 0 && end <= extent.end(); field++ {
-		if field > int64(lastField) {
-			dst.entries = entries
-			parser.offset = len(encoded)
-			return r.checkDecoding(parser.Finish("column set header"))
-		}
+	field, end := start.field, start.columnOffset
+	for ; parser.remaining() > 0 && end <= extent.end() && field <= int64(lastField); field++ {
 		entry := parser.Uvarint()
 		if entry&entryHasGap != 0 {
 			field += parser.Bounded(row.MaxFieldIndex - field)
@@ -155,12 +181,17 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 			parser.fail()
 		}
 		end += int64(entry >> entryFlagBits >> listBits)
+		if field < int64(firstField) {
+			*start = HeaderPosition{entryOffset: entriesOffset + int64(parser.offset), columnOffset: end, field: field + 1}
+			continue
+		}
 		entries = append(entries, columnEntry{field: row.FieldIndex(field), sparse: entry&entrySparse != 0, list: uint8(list), end: end})
 	}
-	dst.entries = entries
-	if end != extent.end() {
+	dst.entries, dst.columnsOffset = entries, start.columnOffset
+	if end > extent.end() || parser.remaining() == 0 && end != extent.end() {
 		parser.fail()
 	}
+	parser.offset = len(encoded)
 	return r.checkDecoding(parser.Finish("column set header"))
 }
 

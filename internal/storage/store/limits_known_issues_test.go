@@ -32,35 +32,3 @@ func TestKnownIssueRollupWriterGrowsWithTheSeriesCount(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, result)
 }
-
-// The block cache keeps 32 MiB of a source's headers. Each further block has its header read and decoded again for each field.
-func TestKnownIssueReadOfAWideSourceRepeatsBlockHeaders(t *testing.T) {
-	const fieldCount, selectedCount, blockCount, partCount = 3000, 40, 800, 8
-	store := newScriptedStore(t, SharedOptions{BlockRows: 1, CacheBytes: 1})
-	var fields []row.NamedField
-	for _, name := range listSourceNames("f", fieldCount) {
-		fields = append(fields, row.NamedField{Name: name, Value: row.IntValue(1)})
-	}
-	for timestamp := range int64(blockCount) {
-		store.applyNext(row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), makeSourceKey("t0"), timestamp*1e9, fields...))
-	}
-	requireNoError(t, store.flushAll())
-	countReads := func(times row.TimeRange) int {
-		return store.countReads(func() {
-			snapshot := store.Snapshot()
-			defer snapshot.Release()
-			selection := selectAllFields(snapshot.Catalog(), 0)
-			selection.Fields = selection.Fields[fieldCount-selectedCount:]
-			requireNoError(t, querySummaries(times, 1)(snapshot.NewReader(), selection))
-		})
-	}
-	partReadCount := 0
-	for first := int64(0); first < blockCount; first += blockCount / partCount {
-		partReadCount += countReads(row.TimeRange{Min: first * 1e9, Max: (first+blockCount/partCount)*1e9 - 1})
-	}
-	var result error
-	if actual := countReads(row.TimeRange{Min: 0, Max: blockCount*1e9 - 1}); actual > 2*partReadCount {
-		result = fmt.Errorf("the whole range took %d reads, expected at most twice the %d of its %d parts", actual, partReadCount, partCount)
-	}
-	knownissue.ExpectFailure(t, result)
-}

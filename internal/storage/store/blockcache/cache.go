@@ -5,14 +5,15 @@ package blockcache
 import (
 	"slices"
 
-	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
 const (
-	// maxCachedHeaderBytes bounds the decoded block headers that the fields of one source share.
-	maxCachedHeaderBytes = 32 << 20
+	// maxCachedHeaderBytes bounds the decoded block headers that the fields of one source share, and maxDecodedBytes
+	// the decoded fields of its further blocks.
+	maxCachedHeaderBytes = 16 << 20
+	maxDecodedBytes      = 16 << 20
 	// maxIdleHeaderBytes bounds those that a recycled reader keeps.
 	maxIdleHeaderBytes = 8 << 20
 	// maxPrefetchBytes bounds one read of several columns. maxPrefetchWaste bounds its size over that of the selected ones.
@@ -30,16 +31,12 @@ type blockHeader struct {
 	windowLength int
 	windowEnd    row.FieldIndex
 
-	// Slow fields that share the list of fast ones take less memory decoded than that list does. slowEnds[i]
-	// is the end of the readings of the selected field with the index firstSlowField+i.
-	firstSlowField int
-	slowEnds       []int
-	slowTimestamps []int64
-	slowValues     codec.Column
+	// Slow fields that share the list of fast ones take less memory decoded than that list does.
+	slowFields decodedFields
 }
 
 func (h *blockHeader) sumCapacity() int {
-	return h.columns.SumCapacity() + h.timestamps.sumCapacity() + 8*cap(h.slowEnds) + 17*cap(h.slowTimestamps) + cap(h.slowValues.Text)
+	return h.columns.SumCapacity() + h.timestamps.sumCapacity() + h.slowFields.sumCapacity()
 }
 
 // timestampLists holds the timestamp lists of a block. Each is empty until it is needed.
@@ -84,6 +81,11 @@ type Cache struct {
 	sizeBytes int              // Of the headers in use.
 	byKey     map[headerKey]*blockHeader
 	storage   []*blockHeader // The first len(byKey) are in use.
+
+	// The blocks that byKey has no room for, and the memory of their decoded fields.
+	uncachedBlocks map[headerKey]*uncachedBlock
+	decodedBytes   int
+	scratch        decodedFields
 }
 
 // Reset starts a source, of which the given fields are read.
@@ -96,6 +98,7 @@ func (c *Cache) Reset(fields []row.FieldIndex) {
 		c.byKey = map[headerKey]*blockHeader{}
 	}
 	clear(c.byKey)
+	c.dropUncachedBlocks()
 }
 
 // Fields returns the fields of the last Reset in ascending order. They must not be modified.
@@ -104,6 +107,7 @@ func (c *Cache) Fields() []row.FieldIndex { return c.fields }
 // Trim bounds the memory of an idle cache.
 func (c *Cache) Trim() {
 	clear(c.byKey)
+	c.dropUncachedBlocks()
 	sizeBytes := 0
 	for index, header := range c.storage {
 		sizeBytes += header.sumCapacity()
@@ -119,10 +123,10 @@ func (c *Cache) SumCapacity() (sizeBytes int) {
 	for _, header := range c.storage {
 		sizeBytes += header.sumCapacity()
 	}
-	return sizeBytes
+	return sizeBytes + uncachedBlockBytes*len(c.uncachedBlocks) + c.decodedBytes + c.scratch.sumCapacity()
 }
 
-// load returns the header at extent. It decodes into fallback if the cache is disabled or full. Otherwise it
+// load returns the header at extent, or nil if the cache is full. It decodes into fallback if the cache is disabled. Otherwise it
 // fetches the selected columns from field on with few reads.
 func (c *Cache) load(reader *segment.Reader, extent segment.Extent, field row.FieldIndex, fallback *blockHeader) (*blockHeader, error) {
 	header := fallback
@@ -131,15 +135,16 @@ func (c *Cache) load(reader *segment.Reader, extent segment.Extent, field row.Fi
 		if cached := c.byKey[key]; cached != nil {
 			return cached, c.advanceWindow(reader, cached, field)
 		}
-		if c.sizeBytes < maxCachedHeaderBytes {
-			if len(c.storage) == len(c.byKey) {
-				c.storage = append(c.storage, new(blockHeader))
-			}
-			header = c.storage[len(c.byKey)]
+		if c.sizeBytes >= maxCachedHeaderBytes {
+			return nil, nil
 		}
+		if len(c.storage) == len(c.byKey) {
+			c.storage = append(c.storage, new(blockHeader))
+		}
+		header = c.storage[len(c.byKey)]
 	}
 	header.timestamps.reset()
-	header.slowEnds = header.slowEnds[:0]
+	header.slowFields.reset(0)
 	if err := reader.ReadColumnSet(&header.columns, extent, c.fields[len(c.fields)-1]); err != nil || header == fallback {
 		return header, err
 	}

@@ -29,7 +29,7 @@ type Series struct {
 
 	header          blockHeader
 	column          segment.Column
-	slowValues      codec.Column // Aliases memory of a blockHeader.
+	decodedValues   codec.Column // Aliases memory of a decodedFields.
 	listBuffer      []int64      // Holds the result of ReadSeries.
 	timestampBuffer []int64
 }
@@ -67,6 +67,14 @@ func (s *Series) readColumn(cache *Cache, reader *segment.Reader, extent segment
 	if err != nil {
 		return err
 	}
+	if header == nil {
+		return s.readUncachedBlock(cache, reader, extent)
+	}
+	return s.decodeColumn(cache, reader, header)
+}
+
+// decodeColumn is readColumn for a block whose header is loaded.
+func (s *Series) decodeColumn(cache *Cache, reader *segment.Reader, header *blockHeader) error {
 	index, found := header.columns.FindField(s.Field)
 	if !found {
 		return nil
@@ -102,56 +110,24 @@ func (s *Series) readSlowField(cache *Cache, reader *segment.Reader, header *blo
 	if !isSelected {
 		return false, nil
 	}
-	if len(header.slowEnds) == 0 {
+	slowFields := &header.slowFields
+	if len(slowFields.ends) == 0 {
 		if header.timestamps.decodedCount > 0 {
 			return false, nil
 		}
 		if _, selectedBytes := header.columns.LocateFields(fields[current:]); minRowsPerSlowByte*selectedBytes > int64(rowCount) {
 			return false, nil
 		}
-		if isDecoded, err := s.decodeSlowFields(cache, reader, header, current, rowCount/2); !isDecoded {
+		s.header.timestamps.reset()
+		slowFields.reset(current)
+		maxBytes := decodedFieldBytes*len(fields[current:]) + decodedReadingBytes*(rowCount/2)
+		if err := s.decodeFields(slowFields, reader, &header.columns, fields[current:], maxBytes); err != nil || len(slowFields.ends) < len(fields[current:]) {
+			slowFields.reset(0)
+			header.timestamps, s.header.timestamps = s.header.timestamps, header.timestamps
+			cache.sizeBytes += 8 * header.timestamps.decodedCount
 			return false, err
 		}
+		cache.sizeBytes += slowFields.sumLength()
 	}
-	current -= header.firstSlowField
-	if current < 0 {
-		return false, nil
-	}
-	start := 0
-	end := header.slowEnds[current]
-	if current > 0 {
-		start = header.slowEnds[current-1]
-	}
-	all := &header.slowValues
-	s.slowValues = codec.Column{Kinds: all.Kinds[start:end], Bits: all.Bits[start:end], Text: all.Text}
-	s.Timestamps = header.slowTimestamps[start:end]
-	s.Values = &s.slowValues
-	return true, nil
-}
-
-// decodeSlowFields decodes the selected fields from the index first on, unless they have more than maxValues values.
-func (s *Series) decodeSlowFields(cache *Cache, reader *segment.Reader, header *blockHeader, first, maxValues int) (isDecoded bool, err error) {
-	s.header.timestamps.reset()
-	header.firstSlowField = first
-	header.slowTimestamps = header.slowTimestamps[:0]
-	header.slowValues.Reset()
-	for _, field := range cache.fields[first:] {
-		if index, found := header.columns.FindField(field); found {
-			timestamps, err := s.header.timestamps.loadList(reader, &header.columns, index)
-			if err == nil {
-				err = reader.ReadColumn(&s.column, &header.columns, index)
-			}
-			if err != nil || len(header.slowTimestamps)+s.column.Values.Len() > maxValues {
-				header.slowEnds = header.slowEnds[:0]
-				header.timestamps, s.header.timestamps = s.header.timestamps, header.timestamps
-				cache.sizeBytes += 8 * header.timestamps.decodedCount
-				return false, err
-			}
-			header.slowTimestamps = append(header.slowTimestamps, s.column.SelectTimestamps(timestamps, &s.timestampBuffer)...)
-			header.slowValues.AppendRange(&s.column.Values, 0, s.column.Values.Len())
-		}
-		header.slowEnds = append(header.slowEnds, len(header.slowTimestamps))
-	}
-	cache.sizeBytes += 8*len(header.slowEnds) + 17*len(header.slowTimestamps) + len(header.slowValues.Text)
-	return true, nil
+	return s.setDecodedField(slowFields, current), nil
 }

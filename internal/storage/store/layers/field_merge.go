@@ -1,6 +1,8 @@
 package layers
 
 import (
+	"slices"
+
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
@@ -117,10 +119,37 @@ func (r *Reader) requeue(moved *cursor) {
 func (r *Reader) Read(selection catalog.Selection, times row.TimeRange, firstIndex topology.LogIndex,
 	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
 ) error {
-	if err := r.LoadFragments(selection, times, firstIndex); err != nil || len(r.fragments) == 0 {
+	if err := r.prepareRead(selection, times, firstIndex); err != nil || len(r.fragments) == 0 {
 		return err
 	}
 	return r.visitFragments(selection, times, visit)
+}
+
+// AnnounceFields makes the next calls of Read for single fields of selection share their fragments, like the fields of one call.
+// That lasts until a read of anything else, or of other times. selection.Fields must not be modified meanwhile.
+func (r *Reader) AnnounceFields(selection catalog.Selection) {
+	r.announced, r.hasAnnouncedFragments = selection, false
+}
+
+// prepareRead is LoadFragments, unless the fragments of the announced fields serve.
+func (r *Reader) prepareRead(selection catalog.Selection, times row.TimeRange, firstIndex topology.LogIndex) error {
+	announced := r.announced
+	isAnnounced := len(selection.Fields) == 1 && selection.Source == announced.Source && firstIndex == 0
+	if isAnnounced {
+		_, isAnnounced = slices.BinarySearch(announced.Fields, selection.Fields[0])
+	}
+	if !isAnnounced || r.hasAnnouncedFragments && times != r.announcedTimes {
+		return r.LoadFragments(selection, times, firstIndex)
+	}
+	if r.hasAnnouncedFragments {
+		r.mergedOutput = nil
+		return nil
+	}
+	if err := r.LoadFragments(announced, times, firstIndex); err != nil {
+		return err
+	}
+	r.announced, r.announcedTimes, r.hasAnnouncedFragments = announced, times, true
+	return nil
 }
 
 // ReadSegment is Read for the segment with the given rank alone.

@@ -42,6 +42,10 @@ type Reader struct {
 	mergedOutput Sink
 	mergedTimes  row.TimeRange
 	mergeEnd     int64
+	// announced is the argument of AnnounceFields. If hasAnnouncedFragments, the fragments are those of its fields within announcedTimes.
+	announced             catalog.Selection
+	announcedTimes        row.TimeRange
+	hasAnnouncedFragments bool
 
 	active, idle []*cursor
 	collector    collector
@@ -65,6 +69,7 @@ func (r *Reader) HasReadLayers() bool { return r.hasReadLayers }
 // Detach drops all references to the layers, and keeps the buffers.
 func (r *Reader) Detach() {
 	r.state = State{}
+	r.announced = catalog.Selection{}
 	r.decoder.ReleaseObjects()
 	if !r.hasReadLayers {
 		return
@@ -143,6 +148,7 @@ func (r *Reader) OpenSegment(rank int) *segment.Reader {
 func (r *Reader) BeginSource(selection catalog.Selection) {
 	r.hasReadLayers = true
 	r.source = selection.Source
+	r.announced = catalog.Selection{}
 	r.fragments = r.fragments[:0]
 	r.tombstones = r.tombstones[:0]
 	r.headers.Reset(selection.Fields)

@@ -1,0 +1,101 @@
+package blockcache
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/codec"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+// The memory of a field and of a reading in a decodedFields, without text.
+const (
+	decodedFieldBytes   = 4
+	decodedReadingBytes = 17
+)
+
+// decodedFields holds the readings that consecutive selected fields have in one block.
+type decodedFields struct {
+	// ends[i] is the end of the readings of the selected field with the index firstIndex+i.
+	firstIndex int
+	ends       []int32
+	timestamps []int64
+	values     codec.Column
+}
+
+func (d *decodedFields) reset(firstIndex int) {
+	d.firstIndex, d.ends, d.timestamps = firstIndex, d.ends[:0], d.timestamps[:0]
+	d.values.Reset()
+}
+
+func (d *decodedFields) sumLength() int {
+	return decodedFieldBytes*len(d.ends) + decodedReadingBytes*len(d.timestamps) + len(d.values.Text)
+}
+
+func (d *decodedFields) sumCapacity() int {
+	return decodedFieldBytes*cap(d.ends) + 8*cap(d.timestamps) + cap(d.values.Kinds) + 8*cap(d.values.Bits) + cap(d.values.Text)
+}
+
+// clone returns a copy without the spare capacity of d.
+func (d *decodedFields) clone() decodedFields {
+	return decodedFields{
+		firstIndex: d.firstIndex, ends: slices.Clone(d.ends), timestamps: slices.Clone(d.timestamps),
+		values: codec.Column{Kinds: slices.Clone(d.values.Kinds), Bits: slices.Clone(d.values.Bits), Text: slices.Clone(d.values.Text)},
+	}
+}
+
+// decodeFields appends the leading fields to dst while its length stays within maxBytes. s.header.timestamps must be empty or belong to columns.
+func (s *Series) decodeFields(dst *decodedFields, reader *segment.Reader, columns *segment.ColumnSet, fields []row.FieldIndex, maxBytes int) error {
+	for _, field := range fields {
+		freeBytes := maxBytes - dst.sumLength() - decodedFieldBytes
+		index, found := columns.FindField(field)
+		if freeBytes < 0 || found && decodedReadingBytes*columns.CountMinValues(index) > freeBytes {
+			return nil
+		}
+		if found {
+			timestamps, err := s.header.timestamps.loadList(reader, columns, index)
+			if err == nil {
+				err = reader.ReadColumn(&s.column, columns, index)
+			}
+			values := &s.column.Values
+			if err != nil || decodedReadingBytes*values.Len()+measureText(values) > freeBytes {
+				return err
+			}
+			dst.timestamps = append(dst.timestamps, s.column.SelectTimestamps(timestamps, &s.timestampBuffer)...)
+			dst.values.AppendRange(values, 0, values.Len())
+		}
+		dst.ends = append(dst.ends, int32(len(dst.timestamps)))
+	}
+	return nil
+}
+
+// measureText returns the most text that codec.Column.AppendRange adds for all of values. It copies a repeated string once.
+func measureText(values *codec.Column) (textBytes int) {
+	for index := 0; index < values.Len() && len(values.Text) > 0; index++ {
+		if values.Kinds[index] == row.KindString && (index == 0 || values.Kinds[index-1] != row.KindString || values.Bits[index] != values.Bits[index-1]) {
+			textBytes += len(values.Value(index).Text)
+		}
+	}
+	return textBytes
+}
+
+// setDecodedField takes the readings of the selected field that has the given index, and reports whether decoded holds that field.
+func (s *Series) setDecodedField(decoded *decodedFields, index int) bool {
+	if index -= decoded.firstIndex; index < 0 || index >= len(decoded.ends) {
+		return false
+	}
+	start, end := int32(0), decoded.ends[index]
+	if index > 0 {
+		start = decoded.ends[index-1]
+	}
+	all := &decoded.values
+	s.decodedValues = codec.Column{Kinds: all.Kinds[start:end], Bits: all.Bits[start:end], Text: all.Text}
+	s.Timestamps, s.Values = decoded.timestamps[start:end], &s.decodedValues
+	if len(s.Deleted) > 0 { // SetColumn modifies its column.
+		s.column.Sparse = s.column.Sparse[:0]
+		s.column.Values.Reset()
+		s.column.Values.AppendRange(all, int(start), int(end))
+		s.SetColumn(&s.column, s.Timestamps)
+	}
+	return true
+}

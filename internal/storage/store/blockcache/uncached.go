@@ -1,0 +1,79 @@
+package blockcache
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+)
+
+const (
+	// uncachedBlockBytes estimates an uncachedBlock and its map entry.
+	uncachedBlockBytes = 256
+	// maxUncachedBlocks bounds their number.
+	maxUncachedBlocks = maxDecodedBytes / 2 / uncachedBlockBytes
+	// maxBlockDecodedBytes bounds the share of one, and thus Cache.scratch.
+	maxBlockDecodedBytes = 256 << 10
+	// minDecodedFields is the least number of fields whose header entries are read for uncachedBlock.decoded.
+	minDecodedFields = 64
+)
+
+// uncachedBlock is the state of a block whose header the cache has no room for. The next fields resume the parsing of that header,
+// and as many of them as fit the block's share of maxDecodedBytes are decoded at once, with one decoding of the timestamps.
+type uncachedBlock struct {
+	position   segment.HeaderPosition
+	firstIndex int // The index of the selected field for which position was advanced.
+	decoded    decodedFields
+}
+
+func (c *Cache) dropUncachedBlocks() {
+	c.uncachedBlocks, c.decodedBytes, c.scratch = nil, 0, decodedFields{}
+}
+
+// readUncachedBlock is readColumn for a block whose header the cache has no room for.
+func (s *Series) readUncachedBlock(cache *Cache, reader *segment.Reader, extent segment.Extent) error {
+	key := headerKey{reader, extent.Offset}
+	block := cache.uncachedBlocks[key]
+	current, isSelected := slices.BinarySearch(cache.fields, s.Field)
+	if block != nil && isSelected && s.setDecodedField(&block.decoded, current) {
+		return nil
+	}
+	// A block's share is unknown during the first field, which finds the blocks. Fields out of order would discard the decoded ones.
+	decodesAhead := block != nil && isSelected && current > block.firstIndex
+	if block == nil && isSelected && len(cache.uncachedBlocks) < maxUncachedBlocks {
+		if cache.uncachedBlocks == nil {
+			cache.uncachedBlocks = map[headerKey]*uncachedBlock{}
+		}
+		cache.uncachedBlocks[key] = &uncachedBlock{firstIndex: current}
+	}
+	s.header.timestamps.reset()
+	var err error
+	if decodesAhead {
+		err = s.decodeNextFields(cache, reader, extent, block, current)
+	} else {
+		err = reader.ReadColumnRange(&s.header.columns, extent, &segment.HeaderPosition{}, s.Field, s.Field)
+	}
+	if err != nil || decodesAhead && s.setDecodedField(&block.decoded, current) {
+		return err
+	}
+	return s.decodeColumn(cache, reader, &s.header)
+}
+
+// decodeNextFields replaces block.decoded with the selected fields from the index current on, and leaves their entries in s.header.
+func (s *Series) decodeNextFields(cache *Cache, reader *segment.Reader, extent segment.Extent, block *uncachedBlock, current int) error {
+	fields := cache.fields[current:]
+	fields = fields[:min(len(fields), max(minDecodedFields, 4*len(block.decoded.ends)))]
+	cache.decodedBytes -= block.decoded.sumCapacity()
+	block.firstIndex, block.decoded = current, decodedFields{}
+	if err := reader.ReadColumnRange(&s.header.columns, extent, &block.position, fields[0], fields[len(fields)-1]); err != nil {
+		return err
+	}
+	totalBytes := maxDecodedBytes - uncachedBlockBytes*len(cache.uncachedBlocks)
+	maxBytes := min(totalBytes/len(cache.uncachedBlocks), totalBytes-cache.decodedBytes, maxBlockDecodedBytes)
+	cache.scratch.reset(current)
+	if err := s.decodeFields(&cache.scratch, reader, &s.header.columns, fields, maxBytes); err != nil {
+		return err
+	}
+	block.decoded = cache.scratch.clone()
+	cache.decodedBytes += block.decoded.sumCapacity()
+	return nil
+}
