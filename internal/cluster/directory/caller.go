@@ -86,7 +86,7 @@ func (c *sharedCall) addRequest(request *lookupRequest) {
 }
 
 func (c *sharedCall) extractReply(request *lookupRequest) *lookupReply {
-	reply := &lookupReply{epoch: c.reply.epoch}
+	reply := &lookupReply{epoch: c.reply.epoch, routes: make([]routeAnswer, 0, len(request.demands))}
 	for _, demand := range request.demands {
 		reply.routes = append(reply.routes, c.reply.routes[c.demandIndexes[demand.Key]])
 	}
@@ -172,7 +172,7 @@ func (c *caller) sendCall(request *lookupRequest) (*lookupReply, error) {
 	r.observePosition(reply.position)
 	r.storeReply(request, reply)
 	if reply.prefetch != nil {
-		r.storeReply(reply.prefetch.request, reply.prefetch.reply)
+		r.storePrefetch(reply.prefetch)
 		c.cursor = reply.prefetch.next
 	}
 	if reply.failure != nil { // The relay scans the shards for this node.
@@ -193,7 +193,7 @@ func (c *caller) exchangeLookup(request *lookupRequest, nodes []topology.NodeID,
 		c.nextPrefetchTime = startTime.Add(prefetchDelay)
 	}
 	if request.hasRead() && !startTime.Before(c.nextPrefetchTime) && r.hasRoomForPrefetch() {
-		request.cursor = new(c.cursor)
+		request.cursor, request.acceptsRuns = new(c.cursor), r.config.Format.Allows(topology.Format7)
 	}
 	if startTime.After(c.relayExpiry) {
 		c.relayOrdinal = 0

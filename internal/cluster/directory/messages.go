@@ -60,6 +60,8 @@ type lookupRequest struct {
 	shardEpochs    []shardEpoch
 	// cursor, unless nil, asks for a prefetch.
 	cursor *keyCursor
+	// acceptsRuns asks for its turbines as prefetch.runs. It needs topology.Format7.
+	acceptsRuns bool
 }
 
 func (r *lookupRequest) countKeys() int { return len(r.demands) + len(r.farms) + len(r.written) }
@@ -124,6 +126,9 @@ func (r *lookupRequest) encode(kind byte) []byte {
 	if r.cursor != nil {
 		encoded = wire.AppendUvarints(encoded, r.cursor.logID, r.cursor.index)
 	}
+	if r.acceptsRuns {
+		encoded = wire.AppendBool(encoded, true)
+	}
 	return encoded
 }
 
@@ -141,6 +146,7 @@ func decodeLookupRequest(decoder *wire.Decoder, shardCount int) *lookupRequest {
 	}
 	if decoder.Len() > 0 && decoder.Bool() { // Release 0.5.0 omits the flag within a prefetch.
 		request.cursor = &keyCursor{logID: decoder.Uvarint(), index: decoder.Uvarint()}
+		request.acceptsRuns = decoder.Len() > 0 && decoder.Bool()
 	}
 	return request
 }
@@ -185,7 +191,11 @@ func (r *lookupReply) encode() []byte {
 		encoded = wire.AppendBytes(encoded, p.request.encode(callLookup)[callHeaderBytes:])
 		encoded = wire.AppendBytes(encoded, p.reply.encode())
 	}
-	return wire.AppendUvarints(encoded, uint64(r.position))
+	encoded = wire.AppendUvarints(encoded, uint64(r.position))
+	if r.prefetch != nil && len(r.prefetch.runs) > 0 {
+		encoded = appendRouteRuns(encoded, r.prefetch.runs)
+	}
+	return encoded
 }
 
 func decodePrefetch(decoder *wire.Decoder, shardCount int) (*prefetch, error) {
@@ -204,8 +214,9 @@ func decodeLookupReply(encoded []byte, request *lookupRequest, shardCount int) (
 	if len(routes) != len(request.demands) {
 		return nil, fmt.Errorf("%w: %d routes for %d keys", wire.ErrMalformed, len(routes), len(request.demands))
 	}
+	reply.routes = make([]routeAnswer, len(routes))
 	for index, route := range routes {
-		reply.routes = append(reply.routes, routeAnswer{route, decodeMark(&decoder, request.demands[index].Farm, shardCount)})
+		reply.routes[index] = routeAnswer{route, decodeMark(&decoder, request.demands[index].Farm, shardCount)}
 	}
 	for range request.farms {
 		answer := listAnswer{needsMark: decoder.Bool(), farmList: farmList{epoch: sharding.Epoch(decoder.Uvarint())}}
@@ -223,6 +234,9 @@ func decodeLookupReply(encoded []byte, request *lookupRequest, shardCount int) (
 	}
 	if decoder.Len() > 0 {
 		reply.position = tablePosition(decoder.Uvarint())
+	}
+	if decoder.Len() > 0 && reply.prefetch != nil {
+		reply.prefetch.runs = decodeRouteRuns(&decoder, shardCount)
 	}
 	return reply, errors.Join(err, decoder.Err())
 }

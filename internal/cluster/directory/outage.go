@@ -151,6 +151,7 @@ func (r *Router) storeInventory(shard topology.ShardID, found *inventory) {
 	r.ObserveShardCount(found.shardCount)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	defer r.chargeCacheLocked()
 	for _, entry := range found.entries {
 		route := sharding.Route{Destination: sharding.Destination{Shard: shard, Generation: entry.generation}, Epoch: found.epoch}
 		r.storeRouteLocked(entry.key, route)

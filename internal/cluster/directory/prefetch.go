@@ -15,45 +15,14 @@ const (
 	maxPrefetchedRoutes = maxCachedKeys / 2
 	// prefetchDelay follows a lookup for a write. New turbines mean a busy cluster, whose relays a prefetch stalled for seconds.
 	prefetchDelay = 3 * time.Second
-	keyBytes      = 16
 )
-
-// keyLog lists turbines (Key.Turbine alone) and farms (Key.Farm alone) in the order in which their answers became known.
-type keyLog struct {
-	// id distinguishes orders. A wrong one costs only cache misses.
-	id   uint64
-	keys []sharding.Key
-}
-
-// keyCursor is a position in a keyLog.
-type keyCursor struct {
-	logID uint64
-	index uint64
-}
 
 // prefetch holds answers that were not asked for, and the cursor after them.
 type prefetch struct {
 	request *lookupRequest
 	reply   *lookupReply
+	runs    []routeRun
 	next    keyCursor
-}
-
-// listKeys returns the request for the keys from cursor on, and the cursor after them.
-func (l *keyLog) listKeys(cursor keyCursor) (*lookupRequest, keyCursor) {
-	start := min(cursor.index, uint64(len(l.keys)))
-	if cursor.logID != l.id {
-		start = 0
-	}
-	end := min(start+maxPrefetchKeys, uint64(len(l.keys)))
-	request := &lookupRequest{}
-	for _, key := range l.keys[start:end] {
-		if key.Turbine != 0 {
-			request.demands = append(request.demands, sharding.Demand{Key: key})
-		} else {
-			request.farms = append(request.farms, farmQuery{name: key.Farm})
-		}
-	}
-	return request, keyCursor{logID: l.id, index: end}
 }
 
 // hasRead reports whether a read waits for the request.
@@ -69,27 +38,42 @@ func (r *lookupRequest) hasWrite() bool {
 func (l *lookup) answerWithPrefetch(request *lookupRequest, config *Config) *lookupReply {
 	reply := l.answerRequest(request, config)
 	if request.cursor != nil {
-		log := keyLog{id: uint64(l.table.epoch), keys: l.table.keys}
-		listed, next := log.listKeys(*request.cursor)
-		reply.prefetch = &prefetch{request: listed, reply: l.answerRequest(listed, config), next: next}
+		page := l.table.keyLog.readPage(request)
+		page.reply = l.answerRequest(page.request, config)
+		for index := range page.runs {
+			route := &page.runs[index].route
+			route.Epoch = l.findEpoch(route.Shard)
+		}
+		reply.prefetch = page
 	}
 	return reply
 }
 
-func (r *Router) prefetchFromCache(cursor keyCursor) *prefetch {
+func (r *Router) prefetchFromCache(request *lookupRequest) *prefetch {
 	r.mutex.RLock()
-	request, next := r.keyLog.listKeys(cursor)
+	page := r.keyLog.readPage(request)
 	r.mutex.RUnlock()
-	reply, _ := r.searchCache(request)
-	return &prefetch{request: request, reply: reply, next: next}
+	page.reply, _ = r.searchCache(page.request)
+	page.runs = slices.DeleteFunc(page.runs, func(run routeRun) bool { return !r.isCurrent(run.route.Shard, run.route.Epoch, page.reply.epoch) })
+	return page
 }
 
-// logKeyLocked records that the cache has a new answer for key.
-func (r *Router) logKeyLocked(key sharding.Key) {
-	if len(r.keyLog.keys) == 0 || len(r.keyLog.keys) >= maxCachedKeys {
+func (r *Router) storePrefetch(page *prefetch) {
+	r.storeReply(page.request, page.reply)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, run := range page.runs {
+		run.visitNames(func(name sharding.NameHash) { r.storeRouteLocked(sharding.Key{Turbine: name}, run.route) })
+	}
+	r.chargeCacheLocked()
+}
+
+// logKeyLocked records that the cache has a new answer for name. The arguments are those of keyLog.addKey.
+func (r *Router) logKeyLocked(name sharding.NameHash, route sharding.Route) {
+	if count := r.keyLog.countKeys(); count == 0 || count >= maxCachedKeys {
 		r.keyLog = keyLog{id: uint64(r.config.Environment.Now().UnixNano()) + uint64(r.config.Node)}
 	}
-	r.keyLog.keys = append(r.keyLog.keys, key)
+	r.keyLog.addKey(name, route)
 }
 
 func (r *Router) hasRoomForPrefetch() bool {

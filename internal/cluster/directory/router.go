@@ -214,7 +214,7 @@ func (r *Router) relayLookup(request *lookupRequest, deadline time.Time) (*looku
 		}
 	}
 	if request.cursor != nil {
-		reply.prefetch = r.prefetchFromCache(*request.cursor)
+		reply.prefetch = r.prefetchFromCache(request)
 	}
 	return reply, nil
 }
@@ -223,14 +223,11 @@ func (r *Router) relayLookup(request *lookupRequest, deadline time.Time) (*looku
 func (r *Router) searchCache(request *lookupRequest) (reply *lookupReply, missing *lookupRequest) {
 	reply = &lookupReply{epoch: r.DirectoryEpoch(), routes: make([]routeAnswer, len(request.demands)), lists: make([]listAnswer, len(request.farms))}
 	missing = &lookupRequest{}
-	isCurrent := func(shard topology.ShardID, epoch sharding.Epoch) bool {
-		return epoch == r.LoadEpoch(shard) && sharding.DirectoryEpochOf(epoch) == reply.epoch
-	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for index, demand := range request.demands {
 		route, found := r.routes[demand.Key]
-		if !found || !isCurrent(route.Shard, route.Epoch) {
+		if !found || !r.isCurrent(route.Shard, route.Epoch, reply.epoch) {
 			route.Shard = sharding.NoShard
 			missing.demands = append(missing.demands, demand)
 		}
@@ -238,7 +235,7 @@ func (r *Router) searchCache(request *lookupRequest) (reply *lookupReply, missin
 	}
 	for index, query := range request.farms {
 		list, found := r.lists[query.name]
-		isValid := found && isCurrent(list.shards[0], list.epoch)
+		isValid := found && r.isCurrent(list.shards[0], list.epoch, reply.epoch)
 		if isValid && list.isRefuted {
 			query.minShardCount = max(query.minShardCount, len(list.shards)+1)
 		}
@@ -251,11 +248,17 @@ func (r *Router) searchCache(request *lookupRequest) (reply *lookupReply, missin
 	return reply, missing
 }
 
+// isCurrent reports whether epoch is the greatest that the node has seen of shard, and is of directoryEpoch.
+func (r *Router) isCurrent(shard topology.ShardID, epoch sharding.Epoch, directoryEpoch sharding.DirectoryEpoch) bool {
+	return epoch == r.LoadEpoch(shard) && sharding.DirectoryEpochOf(epoch) == directoryEpoch
+}
+
 // storeReply caches the answers that need no marker. Absence is never cached.
 func (r *Router) storeReply(request *lookupRequest, reply *lookupReply) {
 	r.epochs.observeDirectoryEpoch(reply.epoch)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	defer r.chargeCacheLocked()
 	for index, answer := range reply.routes {
 		if answer.Shard != sharding.NoShard && !answer.needsMark() {
 			r.storeRouteLocked(request.demands[index].Key, answer.Route)
@@ -276,25 +279,33 @@ func (r *Router) callLeader(request []byte, refresh bool, deadline time.Time) ([
 	return r.config.callNode(node, request, deadline)
 }
 
-// storeRouteLocked also caches the turbine alone, which is what reads ask for.
+// storeRouteLocked also caches the turbine alone, which is what reads ask for. The caller calls chargeCacheLocked.
 func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
 	if len(r.routes) >= maxCachedKeys {
-		r.routes = map[sharding.Key]sharding.Route{}
+		r.routes, r.keyLog = map[sharding.Key]sharding.Route{}, keyLog{}
 	}
-	defer r.chargeCacheLocked()
 	r.ObserveEpoch(route.Shard, route.Epoch)
-	if key.Turbine != 0 {
-		turbineKey := sharding.Key{Turbine: key.Turbine}
-		if known, found := r.routes[turbineKey]; !found || known != route {
-			r.routes[turbineKey] = route
-			r.logKeyLocked(turbineKey)
-		}
+	if key.Farm != 0 {
+		r.routes[key] = route
 	}
-	r.routes[key] = route
+	if key.Turbine == 0 {
+		return
+	}
+	turbineKey := sharding.Key{Turbine: key.Turbine}
+	known, found := r.routes[turbineKey]
+	if found && known == route {
+		return
+	}
+	// The log must not keep a current route that the cache has replaced.
+	if found && known.Destination != route.Destination && r.isCurrent(known.Shard, known.Epoch, r.DirectoryEpoch()) {
+		r.keyLog = keyLog{}
+	}
+	r.routes[turbineKey] = route
+	r.logKeyLocked(key.Turbine, route)
 }
 
 func (r *Router) chargeCacheLocked() {
-	r.charge.Resize(int64((len(r.routes)+len(r.retained))*routeBytes + len(r.lists)*listBytes + len(r.keyLog.keys)*keyBytes))
+	r.charge.Resize(int64((len(r.routes)+len(r.retained))*routeBytes + len(r.lists)*listBytes + r.keyLog.computeSizeBytes()))
 }
 
 func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
@@ -305,7 +316,7 @@ func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
 	r.ObserveEpoch(list.shards[0], list.epoch)
 	if known := r.lists[name]; known.epoch != list.epoch || len(known.shards) < len(list.shards) {
 		r.lists[name] = cachedList{farmList: farmList{shards: slices.Clip(list.shards), epoch: list.epoch}}
-		r.logKeyLocked(sharding.Key{Farm: name})
+		r.logKeyLocked(name, farmRoute)
 	}
 }
 

@@ -147,7 +147,7 @@ func (s *Server) confirmLeader(deadline time.Time) (*leaderState, error) {
 }
 
 func (s *Server) chargeTableLocked(t *table) {
-	s.charge.Resize(int64(len(t.turbines)*routeBytes + len(t.farms)*listBytes + len(t.keys)*keyBytes))
+	s.charge.Resize(int64(len(t.turbines)*routeBytes + len(t.farms)*listBytes + t.keyLog.computeSizeBytes()))
 }
 
 func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*lookupReply, error) {

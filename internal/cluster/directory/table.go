@@ -38,8 +38,8 @@ type table struct {
 	totalLoad  uint64
 	// entryCount is the number of listings and of turbines with a weight. deletedCount is that of the other turbines.
 	entryCount, deletedCount int
-	// keys is the content of the keyLog of epoch.
-	keys []sharding.Key
+	// keyLog has the ID epoch. Its routes have no Epoch, which each lookup determines.
+	keyLog keyLog
 	// voters are those of the last recordVoter and its predecessors, which are voterCount when complete.
 	voters     []consensus.Lineage
 	voterCount int
@@ -152,11 +152,13 @@ func (t *table) applyRecord(r record) {
 	case recordBegin:
 		*t = *newTable(len(t.loads))
 		t.epoch = sharding.DirectoryEpoch(r.epoch)
+		t.keyLog.id = uint64(t.epoch)
 		t.metadataEpoch = r.number
 	case recordTurbine:
 		t.countTurbine(r)
-		t.turbines[r.key.Turbine] = turbine{sharding.Destination{Shard: r.shard, Generation: sharding.DirectoryEpoch(r.epoch)}, r.number}
-		t.keys = append(t.keys, sharding.Key{Turbine: r.key.Turbine})
+		destination := sharding.Destination{Shard: r.shard, Generation: sharding.DirectoryEpoch(r.epoch)}
+		t.turbines[r.key.Turbine] = turbine{destination, r.number}
+		t.keyLog.addKey(r.key.Turbine, sharding.Route{Destination: destination})
 		t.loads[r.shard] += uint64(r.number)
 		t.totalLoad += uint64(r.number)
 		if owner != nil {
@@ -182,7 +184,7 @@ func (t *table) applyRecord(r record) {
 		owner.groupWeight = 0
 		owner.groupTurbineCount = 0
 	case recordMarked:
-		t.keys = append(t.keys, sharding.Key{Farm: r.key.Farm})
+		t.keyLog.addKey(r.key.Farm, farmRoute)
 		owner.markedCount = max(owner.markedCount, int(r.number))
 		owner.markedEpoch = max(owner.markedEpoch, r.epoch)
 	}
