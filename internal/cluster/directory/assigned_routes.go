@@ -38,8 +38,11 @@ func (r *Router) FindAssignedRoutes(keys []sharding.Key, deadline time.Time, bef
 // isReadDemand distinguishes a read from FindAssignedRoutes, whose demands have the key of a write and no weight either.
 func isReadDemand(demand sharding.Demand) bool { return demand.Weight == 0 && demand.Farm == 0 }
 
-// isAssigned reports whether assignKey would change nothing for key.
-func (t *table) isAssigned(key sharding.Key) bool {
+// findAssignedDestination reports false unless assignKey would change nothing for key.
+func (t *table) findAssignedDestination(key sharding.Key) (destination sharding.Destination, found bool) {
+	if key.Farm != noFarm && t.farms[key.Farm] == nil { // This spares a new farm a cache miss per turbine.
+		return destination, false
+	}
 	known := t.turbines[key.NameTurbine()]
-	return known.weight > 0 && t.isListed(key.Farm, known.Shard)
+	return known.Destination, known.weight > 0 && t.isListed(key.Farm, known.Shard)
 }

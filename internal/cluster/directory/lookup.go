@@ -30,29 +30,41 @@ func (l *lookup) answerRequest(request *lookupRequest, config *Config) *lookupRe
 	for _, mark := range request.written {
 		l.table.recordMark(mark)
 	}
-	reply := &lookupReply{epoch: l.table.epoch, routes: make([]routeAnswer, len(request.demands))}
+	request.routeBuffer = slices.Grow(request.routeBuffer[:0], len(request.demands))[:len(request.demands)]
+	reply := &lookupReply{epoch: l.table.epoch, routes: request.routeBuffer}
 	for index, demand := range request.demands {
-		destination, found := l.table.findDestination(demand.Key)
-		if demand.Weight > 0 {
-			destination, found = l.table.assignKey(demand, config)
-		} else if !isReadDemand(demand) {
-			found = l.table.isAssigned(demand.Key)
-		}
-		reply.routes[index].Shard = sharding.NoShard
-		if found {
-			reply.routes[index].Route = sharding.Route{Destination: destination, Epoch: l.findEpoch(destination.Shard)}
-		}
+		reply.routes[index] = routeAnswer{Route: l.findRoute(demand, config)}
 	}
 	for index, demand := range request.demands {
-		owner := l.table.farms[demand.Farm]
-		if owner != nil && slices.Index(owner.shards, reply.routes[index].Shard) >= owner.markedCount {
-			reply.routes[index].mark = l.listFarm(demand.Farm).describeMark(demand.Farm)
+		answer := &reply.routes[index]
+		if index > 0 && demand.Farm == request.demands[index-1].Farm && answer.Shard == reply.routes[index-1].Shard {
+			answer.mark = reply.routes[index-1].mark
+		} else if owner := l.table.farms[demand.Farm]; owner != nil && slices.Index(owner.shards, answer.Shard) >= owner.markedCount {
+			answer.mark = l.listFarm(demand.Farm).describeMark(demand.Farm)
 		}
 	}
 	for _, query := range request.farms {
 		reply.lists = append(reply.lists, l.listFarm(query.name))
 	}
 	return reply
+}
+
+// findRoute first assigns a demand with a weight. The route has sharding.NoShard if there is none.
+func (l *lookup) findRoute(demand sharding.Demand, config *Config) sharding.Route {
+	var destination sharding.Destination
+	var found bool
+	switch {
+	case demand.Weight > 0:
+		destination, found = l.table.assignKey(demand, config)
+	case isReadDemand(demand):
+		destination, found = l.table.findDestination(demand.Key)
+	default:
+		destination, found = l.table.findAssignedDestination(demand.Key)
+	}
+	if !found {
+		return sharding.Route{Destination: sharding.Destination{Shard: sharding.NoShard}}
+	}
+	return sharding.Route{Destination: destination, Epoch: l.findEpoch(destination.Shard)}
 }
 
 func (l *lookup) listFarm(name sharding.NameHash) listAnswer {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
@@ -62,6 +63,8 @@ type lookupRequest struct {
 	cursor *keyCursor
 	// acceptsRuns asks for its turbines as prefetch.runs. It needs topology.Format7.
 	acceptsRuns bool
+	// routeBuffer is the memory for the routes of the leader's reply.
+	routeBuffer []routeAnswer
 }
 
 func (r *lookupRequest) countKeys() int { return len(r.demands) + len(r.farms) + len(r.written) }
@@ -132,8 +135,13 @@ func (r *lookupRequest) encode(kind byte) []byte {
 	return encoded
 }
 
+// requestPool keeps the leader's heap from growing with each lookup. On a new virtual machine, first touches cost more than the lookups.
+var requestPool = sync.Pool{New: func() any { return new(lookupRequest) }}
+
+// decodeLookupRequest returns an element of requestPool.
 func decodeLookupRequest(decoder *wire.Decoder, shardCount int) *lookupRequest {
-	request := &lookupRequest{demands: sharding.DecodeDemands(decoder)}
+	request := requestPool.Get().(*lookupRequest)
+	*request = lookupRequest{demands: sharding.DecodeDemandsInto(request.demands, decoder), routeBuffer: request.routeBuffer}
 	for range decoder.Count() {
 		request.farms = append(request.farms, farmQuery{sharding.NameHash(decoder.Uint64()), int(decoder.Uvarint())})
 	}
@@ -171,8 +179,23 @@ func decodeShard(decoder *wire.Decoder, shardCount int) topology.ShardID {
 	return topology.ShardID(shard)
 }
 
+func (r *lookupReply) estimateSizeBytes() int {
+	const headerBytes, answerBytes = 64, 10
+	sizeBytes := headerBytes + (len(r.routes)+len(r.lists))*answerBytes
+	if r.prefetch != nil {
+		sizeBytes += 2 * r.prefetch.reply.estimateSizeBytes() // With its request.
+		for _, run := range r.prefetch.runs {
+			sizeBytes += answerBytes + len(run.names)
+		}
+	}
+	return sizeBytes
+}
+
 func (r *lookupReply) encode() []byte {
-	encoded := sharding.AppendRoutes(wire.AppendUvarints(nil, uint64(r.epoch)), r.listRoutes())
+	encoded := wire.AppendUvarints(make([]byte, 0, r.estimateSizeBytes()), uint64(r.epoch), uint64(len(r.routes)))
+	for index := range r.routes {
+		encoded = sharding.AppendRoute(encoded, r.routes[index].Route)
+	}
 	for _, answer := range r.routes {
 		encoded = appendMark(encoded, answer.mark)
 	}

@@ -87,6 +87,7 @@ func (s *Server) answerCall(request []byte) ([]byte, error) {
 			lookUp = s.router.relayLookup
 		}
 		lookup := decodeLookupRequest(&decoder, s.config.findShardLimit())
+		defer requestPool.Put(lookup)
 		if decoder.Err() != nil {
 			break
 		}

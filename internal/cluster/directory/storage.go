@@ -51,7 +51,7 @@ func loadTable(snapshot *store.Snapshot, shardCount int) (loaded *table, nextTim
 
 // encodeRecords returns the command that stores records from timestamp on. Applying it twice changes nothing.
 func encodeRecords(records []byte, timestamp int64, term topology.Term) (command []byte, nextTimestamp int64) {
-	command = row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true, Epoch: consensus.EpochOf(term)})
+	command = row.AppendBatchHeader(make([]byte, 0, len(records)+len(records)/64+128), row.BatchHeader{HasNamedRows: true, Epoch: consensus.EpochOf(term)})
 	for len(records) > 0 {
 		size := min(len(records), maxChunkBytes)
 		command = row.AppendNamedRow(command, recordsSourceKey, timestamp, row.NamedField{Name: recordsField, Value: row.StringValue(records[:size])})

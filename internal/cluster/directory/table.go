@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -103,9 +104,15 @@ type record struct {
 	epoch, number uint32
 }
 
+// maxRecordBytes covers a kind, a key and three uvarints of 32 bits.
+const maxRecordBytes = 1 + 2*nameBytes + 3*binary.MaxVarintLen32
+
 // addRecord applies a new record, and queues it for the log.
 func (t *table) addRecord(r record) {
 	t.applyRecord(r)
+	if cap(t.pending)-len(t.pending) < maxRecordBytes { // Growing from zero after each commit would allocate each record five times.
+		t.pending = slices.Grow(t.pending, max(len(t.pending), maxChunkBytes))
+	}
 	t.pending = sharding.AppendKey(append(t.pending, byte(r.kind)), r.key)
 	t.pending = wire.AppendUvarints(t.pending, uint64(r.shard), uint64(r.epoch), uint64(r.number))
 }
@@ -120,7 +127,7 @@ func decodeRecord(decoder *wire.Decoder) record {
 // takeRecords removes the first whole records from pending, until they have minBytes.
 func (t *table) takeRecords(minBytes int) (records []byte) {
 	if len(t.pending) <= minBytes {
-		records, t.pending = t.pending, nil
+		records, t.pending = t.pending, t.pending[len(t.pending):]
 		return records
 	}
 	decoder := wire.NewDecoder(t.pending)

@@ -3,6 +3,7 @@ package sharding
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -100,8 +101,16 @@ func AppendDemands(dst []byte, demands []Demand) []byte {
 }
 
 // DecodeDemands reads the output of AppendDemands. It fails decoder on a zero Key.
-func DecodeDemands(decoder *wire.Decoder) (demands []Demand) {
-	for range decoder.Count() {
+func DecodeDemands(decoder *wire.Decoder) []Demand { return DecodeDemandsInto(nil, decoder) }
+
+// minDemandBytes is the least size of an encoded Demand.
+const minDemandBytes = 17
+
+// DecodeDemandsInto is DecodeDemands, but overwrites buffer if that is large enough.
+func DecodeDemandsInto(buffer []Demand, decoder *wire.Decoder) []Demand {
+	count := decoder.Count()
+	demands := slices.Grow(buffer[:0], min(count, decoder.Len()/minDemandBytes))
+	for range count {
 		demand := Demand{Key: DecodeKey(decoder), Weight: uint32(decoder.Uvarint())}
 		if demand.Key == (Key{}) {
 			decoder.Fail()
@@ -116,9 +125,14 @@ func DecodeDemands(decoder *wire.Decoder) (demands []Demand) {
 func AppendRoutes(dst []byte, routes []Route) []byte {
 	dst = wire.AppendUvarints(dst, uint64(len(routes)))
 	for _, route := range routes {
-		dst = wire.AppendUvarints(dst, uint64(route.Shard), uint64(route.Generation), uint64(route.Epoch))
+		dst = AppendRoute(dst, route)
 	}
 	return dst
+}
+
+// AppendRoute appends one element of AppendRoutes.
+func AppendRoute(dst []byte, route Route) []byte {
+	return wire.AppendUvarints(dst, uint64(route.Shard), uint64(route.Generation), uint64(route.Epoch))
 }
 
 // DecodeRoutes reads the output of AppendRoutes. It fails decoder on a shard that is neither NoShard nor below shardCount.
