@@ -133,8 +133,7 @@ func (s *Server) auditShards(leader *leaderState, a *audit) {
 // auditAnyReplica returns once a replica of shard has answered, or all calls have failed.
 func (s *Server) auditAnyReplica(leader *leaderState, a *audit, shard topology.ShardID) {
 	environment := s.config.Environment
-	awaitSuccess := func(done <-chan struct{}, timeout time.Duration) bool {
-		environment.Wait(done, environment.Now().Add(timeout))
+	isAudited := func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return a.isAudited[shard]
@@ -149,13 +148,14 @@ func (s *Server) auditAnyReplica(leader *leaderState, a *audit, shard topology.S
 			}
 			close(done)
 		})
-		if awaitSuccess(done, auditRetryDelay) {
+		environment.Wait(done, environment.Now().Add(auditRetryDelay))
+		if isAudited() {
 			return
 		}
 	}
-	for _, done := range calls {
-		if awaitSuccess(done, inventoryTimeout) {
-			return
+	for _, done := range calls { // The next pass must not repeat a call that still runs.
+		for isDone := false; !isDone && !isAudited(); {
+			isDone = environment.Wait(done, environment.Now().Add(inventoryTimeout))
 		}
 	}
 }

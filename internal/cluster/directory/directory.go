@@ -43,6 +43,7 @@ type Environment interface {
 	// FindLeader returns zero if no leader answers before deadline. With refresh it ignores the cached leader.
 	FindLeader(shard topology.ShardID, refresh bool, deadline time.Time) topology.NodeID
 	// Call returns the result of Server.HandleCall on node, which may be this one.
+	// The deadline of an inventory moves on while node shows that it works on it.
 	Call(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error)
 	// ListReplicaNodes returns the nodes that hold shard.
 	ListReplicaNodes(shard topology.ShardID) []topology.NodeID

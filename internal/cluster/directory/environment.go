@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,8 +62,8 @@ func Start(config Config, node NodeConfig) (*Router, *Server) {
 	config.Format = node.Transport.Format()
 	router := NewRouter(config)
 	environment.server = NewServer(router)
-	node.Transport.HandleExchange(callPath, func(_ context.Context, request []byte, reply *transport.Reply) {
-		_, _ = reply.Write(environment.server.HandleCall(request)) // A failed write ends the connection.
+	node.Transport.HandleExchange(callPath, func(ctx context.Context, request []byte, reply *transport.Reply) {
+		environment.serveCall(ctx, request, reply)
 	})
 	return router, environment.server
 }
@@ -73,6 +74,18 @@ type nodeEnvironment struct {
 	node          topology.NodeID
 	server        *Server
 	callDurations *prometheus.HistogramVec
+	// inventoryMutexes has a channel of capacity 1 for each request of an inventory.
+	inventoryMutexes sync.Map
+}
+
+func (e *nodeEnvironment) serveCall(ctx context.Context, request []byte, stream replyStream) {
+	var reply []byte
+	if isInventoryCall(request) {
+		reply = e.serveInventory(ctx, request, stream)
+	} else {
+		reply = e.server.HandleCall(request)
+	}
+	_, _ = stream.Write(reply) // A failed write ends the connection.
 }
 
 func (*nodeEnvironment) Now() time.Time                 { return time.Now() }
@@ -130,6 +143,9 @@ func (e *nodeEnvironment) Call(node topology.NodeID, request []byte, deadline ti
 }
 
 func (e *nodeEnvironment) sendCall(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
+	if isInventoryCall(request) {
+		return e.requestInventory(node, request, time.Until(deadline))
+	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	if request[callHeaderBytes-1] == callRelayedLookup && node != e.node { // No election replaces a paused relay.

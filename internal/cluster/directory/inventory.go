@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -60,7 +61,7 @@ type inventoryEntry struct {
 }
 
 // answerInventory reads the local replica, which need not lead: whatever it has applied is committed.
-func (s *Server) answerInventory(shard topology.ShardID, deadline time.Time) ([]byte, error) {
+func (s *Server) answerInventory(ctx context.Context, shard topology.ShardID, deadline time.Time) ([]byte, error) {
 	result := s.config.Environment.Read(shard, false, deadline)
 	if result.Err != nil {
 		return nil, result.Err
@@ -75,7 +76,7 @@ func (s *Server) answerInventory(shard topology.ShardID, deadline time.Time) ([]
 		found.addMarker(marker, generations)
 	}
 	indexes := map[sharding.Key]int{}
-	hasSeries := map[sharding.NameHash]bool{}
+	hasSeries := map[sharding.NameHash]bool{} // Only of the turbines in generations.
 	snapshot.Catalog().Select([][]*labels.Matcher{nil}, func(selection catalog.Selection) bool {
 		key := s.config.FindKey(snapshot.Catalog().SourceKey(selection.Source))
 		if key == (sharding.Key{}) {
@@ -83,16 +84,20 @@ func (s *Server) answerInventory(shard topology.ShardID, deadline time.Time) ([]
 		}
 		if _, isListed := indexes[key]; !isListed {
 			generation, isKept := generations[key.NameTurbine()]
-			if !isKept {
+			if isKept {
+				hasSeries[key.NameTurbine()] = true
+			} else {
 				generation = found.rebuiltEpoch
 			}
-			hasSeries[key.NameTurbine()] = true
 			indexes[key] = len(found.entries)
 			found.entries = append(found.entries, inventoryEntry{key: key, generation: generation})
 		}
 		found.entries[indexes[key]].seriesCount += uint32(len(selection.Fields))
-		return true
+		return ctx.Err() == nil
 	})
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("listing the turbines of shard %d: %w", shard, err)
+	}
 	for _, name := range slices.Sorted(maps.Keys(generations)) {
 		if !hasSeries[name] {
 			found.entries = append(found.entries, inventoryEntry{key: sharding.Key{Turbine: name}, generation: generations[name]})
@@ -160,7 +165,7 @@ func decodeInventory(encoded []byte) (*inventory, error) {
 	return v, decoder.Err()
 }
 
-// inventoryTimeout bounds the reading of one catalog.
+// inventoryTimeout is how long a node that is asked for an inventory may be silent.
 const inventoryTimeout = 2 * time.Second
 
 func (c *Config) fetchInventory(node topology.NodeID, shard topology.ShardID) (*inventory, error) {

@@ -35,6 +35,8 @@ const (
 	statusRebuilding
 	statusNoLeader
 	statusScanned
+	// statusWorking is a keep-alive, after which another status follows. It needs topology.Format7.
+	statusWorking
 )
 
 // shardEpoch is the number of forced recoveries of a shard.

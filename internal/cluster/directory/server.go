@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -71,10 +72,11 @@ func NewServer(router *Router) *Server {
 
 // HandleCall returns the reply to the request of an Environment.Call.
 func (s *Server) HandleCall(request []byte) []byte {
-	return encodeReply(s.answerCall(request))
+	return encodeReply(s.answerCall(context.Background(), request))
 }
 
-func (s *Server) answerCall(request []byte) ([]byte, error) {
+// answerCall abandons only an inventory when ctx ends.
+func (s *Server) answerCall(ctx context.Context, request []byte) ([]byte, error) {
 	decoder := wire.NewDecoder(request)
 	if version := decoder.Byte(); version != callVersion {
 		return nil, fmt.Errorf("directory call has version %d, expected %d", version, callVersion)
@@ -99,7 +101,7 @@ func (s *Server) answerCall(request []byte) ([]byte, error) {
 	case callInventory:
 		shard := decodeShard(&decoder, s.config.findShardLimit())
 		if decoder.Err() == nil {
-			return s.answerInventory(shard, deadline)
+			return s.answerInventory(ctx, shard, deadline)
 		}
 	case callPosition:
 		return s.router.answerPosition(), nil
