@@ -112,12 +112,15 @@ func (c *Catalog) listVisibleSources() []row.SourceID {
 // findSlot returns the slot of source, or that of the next source and false.
 func (x *index) findSlot(source row.SourceID) (uint32, bool) {
 	sources := x.listSourceIDs()
-	if int(source) < len(sources) && sources[source] == source {
+	if int(source) < len(sources) && (isDense(sources) || sources[source] == source) {
 		return uint32(source), true
 	}
 	slot, found := slices.BinarySearch(sources, source)
 	return uint32(slot), found
 }
+
+// isDense reports whether each of the non-empty, ascending sources equals its index. It loads only a cache line that is in use anyway.
+func isDense(sources []row.SourceID) bool { return int(sources[len(sources)-1]) == len(sources)-1 }
 
 // SourceKey returns the key of a source. It may be nil for a dropped one.
 func (c *Catalog) SourceKey(source row.SourceID) []byte {
@@ -129,7 +132,12 @@ func (c *Catalog) SourceKey(source row.SourceID) []byte {
 }
 
 // FieldCount returns the number of field indexes of a source, dropped ones included. It may be 0 for a dropped source.
-func (c *Catalog) FieldCount(source row.SourceID) int { return c.findFieldList(source).countIndexes() }
+func (c *Catalog) FieldCount(source row.SourceID) int {
+	if nameIDs, isFound := c.findDenseNameIDs(source); isFound {
+		return len(nameIDs)
+	}
+	return c.findFieldList(source).countIndexes()
+}
 
 // MaxFieldCount returns at least the FieldCount of every source.
 func (c *Catalog) MaxFieldCount() int { return int(c.maxFieldCount.Load()) }
@@ -183,9 +191,13 @@ func (c *Catalog) AppendNames(list []byte, source row.SourceID, fields []row.Fie
 
 // CopyNameIDs stores a positive number for each of fields in dst. Within c, fields have equal numbers exactly if they have equal names.
 func (c *Catalog) CopyNameIDs(dst []uint64, source row.SourceID, fields []row.FieldIndex) {
-	stored := c.findFieldList(source)
+	nameIDs, _ := c.findDenseNameIDs(source)
 	for index, field := range fields {
-		dst[index] = uint64(stored.getNameID(field)) + 1
+		if int(field) < len(nameIDs) {
+			dst[index] = uint64(nameIDs[field]) + 1
+		} else {
+			dst[index] = uint64(c.findFieldList(source).getNameID(field)) + 1
+		}
 	}
 }
 

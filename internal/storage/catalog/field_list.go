@@ -32,6 +32,15 @@ func (x *index) findFieldList(source row.SourceID) fieldList {
 	return x.listFields(slot)
 }
 
+// findDenseNameIDs returns the name IDs of a source by field index, unless a Compaction has removed any source
+// or field. It takes a third of the time of findFieldList, whose result does not fit in registers.
+func (x *index) findDenseNameIDs(source row.SourceID) (nameIDs []uint32, isFound bool) {
+	if sources := x.listSourceIDs(); x.gapCount > 0 || int(source) >= len(sources) || !isDense(sources) {
+		return nil, false
+	}
+	return x.fields.list(uint32(source)), true
+}
+
 // getField returns the index of the field at position. Past the end, it is the index that such a field would get.
 func (l fieldList) getField(position int) row.FieldIndex {
 	if len(l.gaps) == 0 {

@@ -50,6 +50,8 @@ func (r Row) Values() Cursor {
 // Cursor iterates over the values of a row in the order they were written:
 //
 //	for cursor := r.Values(); cursor.Next(); { use(cursor.Field, cursor.Value) }
+//
+// Hot loops declare it before the for statement, which would otherwise copy it in each iteration.
 type Cursor struct {
 	// Field is the field index of Value. In a named row it is the ordinal of the name.
 	Field FieldIndex

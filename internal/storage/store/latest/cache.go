@@ -25,7 +25,8 @@ func isWideSelection(selection catalog.Selection, fieldCount int) bool {
 
 // Cache holds the entries of one shard. It is safe for concurrent use, and valid while the log only adds readings.
 type Cache struct {
-	blocks *cache.Cache[row.SourceID, *block] // By source ID, divided by blockSources.
+	blocks  *cache.Cache[row.SourceID, *block] // By source ID, divided by blockSources.
+	flushed *cache.Cache[struct{}, *flushedRows]
 }
 
 // blockSources is the number of consecutive sources whose entries are cached together. Those of a farm are mostly consecutive.
@@ -45,7 +46,7 @@ func (c Cache) recordGrowth(source row.SourceID, owner *block, growthBytes int64
 
 // NewCache returns an empty cache within budget.
 func NewCache(budget *memory.Budget) Cache {
-	return Cache{cache.New[row.SourceID, *block](budget, 1)}
+	return Cache{cache.New[row.SourceID, *block](budget, 1), cache.New[struct{}, *flushedRows](budget, 1)}
 }
 
 // copyRow updates the entry of selection.Source, which has fieldCount fields, and appends the selected readings from

@@ -132,7 +132,8 @@ func (r *readings) applyRow(encoded row.Row) (isDense bool) {
 	count := 0
 	isOrdered := true
 	fieldCount := len(r.slots) - 1
-	for values := encoded.Values(); values.Next(); count++ {
+	values := encoded.Values()
+	for ; values.Next(); count++ {
 		isOrdered = isOrdered && int(values.Field) == count
 		slot := r.slots[min(int(values.Field), fieldCount)]
 		if slot == r.slots[fieldCount] || timestamp < r.timestamps[slot] {

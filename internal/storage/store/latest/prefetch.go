@@ -18,10 +18,14 @@ const (
 // Prefetch announces the next calls of FindRow. It loads the entries of up to PrefetchedSources sources, and the rows that
 // those lack, into the processor's cache. Each row of a source names the previous one, so only the misses of different sources can overlap.
 func (r *Reader) Prefetch(selections []catalog.Selection) {
-	if r.cache == nil || len(selections[0].Fields) < MinCachedFields {
+	if r.cache == nil {
 		return
 	}
 	selections = selections[:min(len(selections), PrefetchedSources)]
+	if len(selections[0].Fields) < MinCachedFields {
+		r.prefetchNewestRows(selections)
+		return
+	}
 	view := r.state.ActiveView()
 	var entries [PrefetchedSources]*entry
 	var owner *block

@@ -92,6 +92,9 @@ type Reader struct {
 	lastOrder     nameOrder // The previous result of findNameOrder.
 	attachCount   uint64
 	smallOrders   *[smallOrderCount]smallOrder
+	// flushed is the result of loadFlushedRows, if hasLoadedFlushedRows.
+	flushed              *flushedRows
+	hasLoadedFlushedRows bool
 }
 
 // Attach makes a new or detached reader read the layers of base from readingsFloor on. cache is nil if they have no memtables.
@@ -103,6 +106,7 @@ func (r *Reader) Attach(base *layers.Reader, cache *Cache, nameOrders NameOrderC
 // Detach drops the references to the caches and to the memtables, and keeps the buffers.
 func (r *Reader) Detach() {
 	r.cache = nil
+	r.flushed, r.hasLoadedFlushedRows = nil, false
 	r.nameOrders = NameOrderCache{}
 	r.search.dropRows()
 }
@@ -132,7 +136,10 @@ func (r *Reader) FindRow(selection catalog.Selection, times row.TimeRange) (*Row
 }
 
 // AdvanceCache moves the recently used entries past the memtable that starts at log index first, before its flush drops it.
-func (r *Reader) AdvanceCache(first topology.LogIndex) { r.cache.advanceEntries(r, first) }
+func (r *Reader) AdvanceCache(first topology.LogIndex) {
+	r.cache.advanceEntries(r, first)
+	r.advanceFlushedRows(first)
+}
 
 // findLatest may leave the result's Names empty.
 func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*Row, error) {
@@ -187,17 +194,17 @@ func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRan
 	defer search.begin(nil, times)
 	view := r.state.ActiveView()
 	open, isFinished := r.searchMemtable(view, times, 0, maxQuickRows)
-	if !isFinished || r.mayHaveOlderLayer(selection.Source, open) {
+	if !isFinished || r.mayHaveOlderLayer(len(r.state.Memtables)-1, selection.Source, open) {
 		return false
 	}
 	r.copyCandidates(selection)
 	return true
 }
 
-// mayHaveOlderLayer reports whether a layer before the active memtable may have a reading of source within times.
-func (r *Reader) mayHaveOlderLayer(source row.SourceID, times row.TimeRange) bool {
+// mayHaveOlderLayer reports whether a layer before the memtable at memtableIndex may have a reading of source within times.
+func (r *Reader) mayHaveOlderLayer(memtableIndex int, source row.SourceID, times row.TimeRange) bool {
 	memtables := r.state.Memtables
-	for index := range len(memtables) - 1 {
+	for index := range memtableIndex {
 		number := memtables[index].FindNewestRow(source)
 		if number != 0 && memtables[index].Link(number).MaxTimestamp >= times.Min {
 			return true
@@ -205,6 +212,9 @@ func (r *Reader) mayHaveOlderLayer(source row.SourceID, times row.TimeRange) boo
 	}
 	current := r.state.Version
 	for rank := len(current.Segments) - 1; rank >= 0 && current.TimeBounds[rank] >= times.Min; rank-- {
+		if flushed := r.loadFlushedRows().findRow(source); flushed != nil && flushed.Timestamp() < times.Min {
+			return false
+		}
 		mayHold, err := current.Segments[rank].MayHold(source, times)
 		if mayHold || err != nil || current.LacksTombstones { // The full search reports the errors.
 			return true
@@ -345,7 +355,8 @@ func (r *Reader) searchRow(view *memtable.View, number uint32, encoded row.Row) 
 		}
 		return improved
 	}
-	for values := encoded.Values(); values.Next(); {
+	values := encoded.Values()
+	for values.Next() {
 		index := int(values.Field)
 		if index >= len(search.fields) || search.fields[index] != values.Field {
 			var selected bool
