@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/gzipstream"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/spool"
@@ -147,10 +148,42 @@ type labelText struct {
 	ends      []labelEnd
 }
 
-type labelEnd struct{ keyOffset, textOffset int }
+type labelEnd struct {
+	keyOffset, textOffset int
+	// plainBytes is the length of the label's value if its text needed no escaping, and otherwise 0.
+	plainBytes int
+}
+
+// patchValue updates the text in place, and reports true, if key differs from the previous one only within one value, in characters
+// that need no escaping. The sources of a device or of a farm mostly differ in a number.
+func (l *labelText) patchValue(key []byte) bool {
+	if len(key) != len(l.key) {
+		return false
+	}
+	start := gzipstream.CountCommonBytes(key, l.key)
+	for index := range l.ends {
+		end := &l.ends[index]
+		if start >= end.keyOffset {
+			continue
+		}
+		valueStart := end.keyOffset - end.plainBytes
+		if start < valueStart || !isPlainText(key[valueStart:end.keyOffset]) || !bytes.Equal(key[end.keyOffset:], l.key[end.keyOffset:]) {
+			return false
+		}
+		text := l.text[end.textOffset-len(`"`)-(end.keyOffset-start):]
+		for offset, character := range key[start:end.keyOffset] {
+			l.key[start+offset], text[offset] = character, character
+		}
+		return true
+	}
+	return false
+}
 
 // printKey returns the labels of key, each after a comma. The result is valid until the next call.
 func (l *labelText) printKey(key []byte) []byte {
+	if l.patchValue(key) {
+		return l.text
+	}
 	var shared labelEnd
 	count := 0
 	for ; count < len(l.ends); count++ {
@@ -165,7 +198,11 @@ func (l *labelText) printKey(key []byte) []byte {
 	l.ends = l.ends[:count]
 	for name, value, rest, ok := row.CutLabel(key[shared.keyOffset:]); ok; name, value, rest, ok = row.CutLabel(rest) {
 		l.text = AppendJSONString(append(AppendJSONString(append(l.text, ','), name), ':'), value)
-		l.ends = append(l.ends, labelEnd{len(key) - len(rest), len(l.text)})
+		end := labelEnd{keyOffset: len(key) - len(rest), textOffset: len(l.text)}
+		if isPlainText(value) {
+			end.plainBytes = len(value)
+		}
+		l.ends = append(l.ends, end)
 	}
 	return l.text
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/sys/fatal"
+	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 )
 
 // piecePaddingBytes is the length up to which joinSeries keeps the longest piece of a SeriesLayout in registers.
@@ -121,6 +122,14 @@ func (p *SeriesPrinter) joinBlock(dst, names []byte, count int) (extended, remai
 // seriesSeparator precedes each series but the first.
 const seriesSeparator = ",\n"
 
+// The constant text of a series with one reading.
+const (
+	beforeName      = seriesSeparator + `{"labels":{"` + row.FieldLabel + `":`
+	beforeTimestamp = `},"timestamps":[`
+	beforeValue     = `],"values":[`
+	afterValue      = "]}"
+)
+
 // writeLatest writes complete series.
 func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
 	if readings.Run != nil && w.table.TextCache != nil && w.table.Compressor == nil {
@@ -144,12 +153,15 @@ func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
 
 // appendSource appends each series after a separator. The text depends only on readings and on the table's precision.
 func (w *jsonWriter) appendSource(dst []byte, readings *query.LatestReadings) []byte {
-	printer := &w.printer
+	printer, labels := &w.printer, w.labels.printKey(readings.Key)
+	if len(readings.Timestamps) <= maxScalarValues && printer.Compressor == nil {
+		return w.appendSmallSource(dst, readings, labels)
+	}
 	layout := printer.ResetLayout()
-	layout.BeforeName = append(layout.BeforeName, seriesSeparator+`{"labels":{"`+row.FieldLabel+`":"`...)
-	layout.AfterName = append(append(append(layout.AfterName, '"'), w.labels.printKey(readings.Key)...), `},"timestamps":[`...)
-	layout.BeforeValue = append(layout.BeforeValue, `],"values":[`...)
-	layout.AfterValue = append(layout.AfterValue, "]}"...)
+	layout.BeforeName = append(layout.BeforeName, beforeName+`"`...)
+	layout.AfterName = append(append(append(layout.AfterName, '"'), labels...), beforeTimestamp...)
+	layout.BeforeValue = append(layout.BeforeValue, beforeValue...)
+	layout.AfterValue = append(layout.AfterValue, afterValue...)
 	names := printer.beginSource(readings.Names)
 	for start := 0; start < len(readings.Timestamps); start += blockValues {
 		end := min(start+blockValues, len(readings.Timestamps))
@@ -161,5 +173,24 @@ func (w *jsonWriter) appendSource(dst []byte, readings *query.LatestReadings) []
 		dst, names = printer.appendBlock(dst, names, readings.Timestamps[start:end])
 	}
 	printer.timestamps.prefetchAddress, printer.values.prefetchAddress = 0, 0
+	return dst
+}
+
+// appendSmallSource is appendSource for so few series that preparing a SeriesLayout would take longer than printing them.
+func (w *jsonWriter) appendSmallSource(dst []byte, readings *query.LatestReadings, labels []byte) []byte {
+	const prefetchDistanceBytes = 1 << 10
+	start, timestamps, values := len(dst), &w.printer.timestamps, &readings.Values
+	timestamps.printTimestamps(readings.Timestamps, &w.table)
+	names := readings.Names
+	for index := range readings.Timestamps {
+		var name []byte
+		name, names = row.NextName(names)
+		dst = append(AppendJSONString(append(dst, beforeName...), name), labels...)
+		dst = append(append(append(dst, beforeTimestamp...), timestamps.getText(index)...), beforeValue...)
+		dst = append(appendJSONCell(dst, values.Kinds[index], values.Bits[index], values, index), afterValue...)
+	}
+	if next := dst[len(dst):cap(dst)]; len(next) > 2*prefetchDistanceBytes { // A page of the text cache is not in the processor's cache.
+		prefetch.Slice(next[prefetchDistanceBytes:][:min(len(dst)-start, prefetchDistanceBytes)])
+	}
 	return dst
 }

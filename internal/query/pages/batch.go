@@ -76,13 +76,20 @@ func (b *LatestBatch) AddRow(key []byte, readings *latest.Row) {
 	if len(readings.Timestamps) == 0 {
 		return
 	}
-	added := batchSource{names: readings.Names, start: uint32(len(b.timestamps)), keyStart: uint32(len(b.text)), keyEnd: uint32(len(b.text) + len(key))}
-	b.timestamps = append(b.timestamps, readings.Timestamps...)
-	b.bits = append(b.bits, readings.Values.Bits...)
-	b.kinds = append(b.kinds, readings.Values.Kinds...)
+	b.sources = append(b.sources, batchSource{}) // It is filled in place, since a copy would wait for the stores of its fields.
+	added := &b.sources[len(b.sources)-1]
+	added.names, added.start, added.keyStart, added.keyEnd = readings.Names, uint32(len(b.timestamps)), uint32(len(b.text)), uint32(len(b.text)+len(key))
+	if len(readings.Timestamps) < latest.MinCachedFields { // Three calls of memmove would take longer.
+		for index, timestamp := range readings.Timestamps {
+			b.timestamps, b.bits, b.kinds = append(b.timestamps, timestamp), append(b.bits, readings.Values.Bits[index]), append(b.kinds, readings.Values.Kinds[index])
+		}
+	} else {
+		b.timestamps = append(b.timestamps, readings.Timestamps...)
+		b.bits = append(b.bits, readings.Values.Bits...)
+		b.kinds = append(b.kinds, readings.Values.Kinds...)
+	}
 	b.text = append(append(b.text, key...), readings.Values.Text...)
 	added.end, added.limit = uint32(len(b.timestamps)), uint32(len(b.text))
-	b.sources = append(b.sources, added)
 	if !readings.HasCachedNames() {
 		b.nameBytes += len(readings.Names)
 	}
