@@ -19,6 +19,9 @@ func (e *Encoder) appendFloats(dst []byte, column *Column, kinds kindSet, depth 
 	}
 	aligned := floatModel{form: formDecimal, scale: kinds.maxKind()}
 	if mantissas != nil && (aligned.scale == 0 || aligned.scale <= maxPlainScale && e.Effort == Fast || len(mantissas) == 1) {
+		if e.Effort == Fast {
+			return e.appendShortDeltas(append(dst, aligned.encodeHeader()), mantissas)
+		}
 		return e.appendIntegers(append(dst, aligned.encodeHeader()), mantissas, 0)
 	}
 	model, hasModel := e.chooseFloatModel(column, mantissas != nil)

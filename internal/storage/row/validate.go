@@ -58,8 +58,12 @@ func Validate(rows []byte) (Summary, error) {
 // Every reader of this package can decode rows that pass.
 func CheckStructure(rows []byte) error {
 	for offset := 0; offset < len(rows); {
-		length, _ := measureValidPrefix(rows[offset:], false)
+		length := skipShortRows(rows[offset:])
 		offset += length
+		if length < minShortRunBytes {
+			length, _ = measureValidPrefix(rows[offset:], false)
+			offset += length
+		}
 		if offset == len(rows) {
 			break
 		}
@@ -70,6 +74,42 @@ func CheckStructure(rows []byte) error {
 		offset += len(current)
 	}
 	return nil
+}
+
+const (
+	// maxShortRowBytes is the size up to which a row has so few values that skipShortRows outruns the vector kernels.
+	maxShortRowBytes = 48
+	// After minShortRunBytes of short rows, another kind of row is probably an exception.
+	minShortRunBytes = 256
+)
+
+// skipShortRows returns the length of some leading numbered rows that are short and pass CheckStructure.
+func skipShortRows(rows []byte) (length int) {
+	for len(rows)-length > maxShortRowBytes { // So a payload's first byte can be loaded before its bounds are checked.
+		window := (*[maxShortRowBytes + 1]byte)(rows[length:])
+		end := uint(binary.LittleEndian.Uint32(window[:]))
+		if end <= HeaderBytes || end > maxShortRowBytes {
+			break
+		}
+		offset := uint(HeaderBytes)
+		for offset < end {
+			switch tag := window[offset]; {
+			case uncheckedTags[tag]:
+				offset += 1 + uint(payloadBytes(tag))
+			case tag == byte(KindString)<<3|1:
+				offset += 2 + uint(window[offset+1])
+			case tag == byte(KindBool)<<3, tag == byte(KindBool)<<3|1 && window[offset+1] <= 1:
+				offset += 1 + uint(tag&7)
+			default:
+				return length
+			}
+		}
+		if offset != end {
+			break
+		}
+		length += int(end)
+	}
+	return length
 }
 
 func validateRow(rows []byte, checksText bool) (current Row, valueCount int, err error) {

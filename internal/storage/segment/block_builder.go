@@ -60,7 +60,9 @@ func (b *columnSetBuilder) addColumn(encoder *codec.Encoder, field row.FieldInde
 		rowsOffset, b.bitmaps = len(b.bitmaps), append(b.bitmaps, present...)
 	}
 	b.body = encoder.AppendValues(b.body, values)
-	b.columns = append(b.columns, pendingColumn{field: field, end: uint32(len(b.body)), rowsOffset: uint32(rowsOffset), valueCount: uint16(values.Len())})
+	b.columns = append(b.columns, pendingColumn{}) // It is filled in place, since a copy would wait for the stores of its fields.
+	added := &b.columns[len(b.columns)-1]
+	added.field, added.end, added.rowsOffset, added.valueCount = field, uint32(len(b.body)), uint32(rowsOffset), uint16(values.Len())
 }
 
 // canGroup reports whether the block has a sparse column, and the rows of all columns.
@@ -74,10 +76,11 @@ func (b *columnSetBuilder) locateRows(column *pendingColumn) codec.Bitmap {
 func (b *columnSetBuilder) finishColumns(encoder *codec.Encoder, lists []*fieldGroup) {
 	listBits := bits.Len(uint(max(1, len(lists)) - 1))
 	entries, body := b.entries[:0], b.spare[:0]
-	var previous pendingColumn
+	previous := &pendingColumn{}
 	var presence []byte // Of previous.
 	var nextField row.FieldIndex
-	for _, column := range b.columns {
+	for index := range b.columns {
+		column := &b.columns[index]
 		rowCount := b.rowCount
 		if len(lists) == 0 {
 			column.list = 0
@@ -91,7 +94,7 @@ func (b *columnSetBuilder) finishColumns(encoder *codec.Encoder, lists []*fieldG
 		case column.rowsOffset == previous.rowsOffset && column.list == previous.list:
 			body = append(body, presence...)
 		default:
-			present := b.locateRows(&column)
+			present := b.locateRows(column)
 			if rowCount < b.rowCount {
 				b.extracted = present.ExtractRows(b.extracted, lists[column.list].rows)
 				present = b.extracted

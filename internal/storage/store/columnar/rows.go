@@ -2,7 +2,9 @@
 package columnar
 
 import (
+	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
@@ -15,8 +17,7 @@ type Rows struct {
 	Data    []byte  // Ends with PaddingBytes that belong to no entry.
 	Entries []Entry // Ordered by timestamp, and then by log position.
 
-	merged  []Entry
-	cursors []rowCursor
+	merged []Entry
 }
 
 // Entry locates a row.
@@ -24,6 +25,11 @@ type Entry struct {
 	Timestamp int64
 	Offset    uint32 // Into Rows.Data.
 	Number    uint32 // The memtable's row number, where deletions need it.
+}
+
+// ViewRow returns the numbered row that starts at first.
+func ViewRow(first *byte) row.Row {
+	return unsafe.Slice(first, binary.LittleEndian.Uint32((*[row.HeaderBytes]byte)(unsafe.Pointer(first))[:]))
 }
 
 func (r *Rows) readRow(entry Entry) row.Row {

@@ -185,7 +185,8 @@ func (t *Transposer) takeRows(block *segment.Block, maxRows int) (entries []Entr
 
 // appendRow is the general path, whose cost does not depend on the number of absent fields.
 func (t *Transposer) appendRow(block *segment.Block, entry Entry, position int) {
-	for cursor := t.Rows.readRow(entry).Values(); cursor.Next(); {
+	cursor := t.Rows.readRow(entry).Values()
+	for cursor.Next() {
 		field := t.resolveField(cursor.Field)
 		if field <= row.MaxFieldIndex && (t.isDeleted == nil || !t.isDeleted(entry, field)) {
 			setValue(t.columns.findColumn(block, field), position, &cursor.Value)

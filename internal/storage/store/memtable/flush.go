@@ -1,10 +1,8 @@
 package memtable
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
-	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
@@ -40,8 +38,7 @@ func (f *Flusher) WriteSegment(file vfs.File, table *Table, names *catalog.Catal
 		tombstones = append(tombstones, tombstone.Tombstone)
 		dropped = dropped.Union(tombstone.Dropped)
 	}
-	sources := slices.Clone(table.sources)
-	slices.Sort(sources)
+	sources := table.sortSources()
 	if len(tombstones) == 0 {
 		f.partitions.build(&view, sources)
 		defer f.partitions.release()
@@ -50,13 +47,17 @@ func (f *Flusher) WriteSegment(file vfs.File, table *Table, names *catalog.Catal
 		if dropped.FindCoverage(source) == series.AllFields {
 			continue
 		}
-		if len(tombstones) == 0 {
-			f.partitions.copyRows(&transposer.Rows, ordinal)
-		} else {
-			view.collectRows(&transposer.Rows, source, nil, row.AllTime)
-		}
 		writer.BeginSource(source)
-		transposer.Begin(names.FieldCount(source), nil, view.FindDeletions(source))
+		fieldCount := names.FieldCount(source)
+		if len(tombstones) > 0 {
+			view.collectRows(&transposer.Rows, source, nil, row.AllTime)
+		} else if transposer.WriteDenseRows(writer, f.partitions.listRows(ordinal), fieldCount, blockRows) {
+			writer.EndSource()
+			continue
+		} else {
+			f.partitions.copyRows(&transposer.Rows, ordinal)
+		}
+		transposer.Begin(fieldCount, nil, view.FindDeletions(source))
 		transposer.WriteBlocks(writer, blockRows)
 		writer.EndSource()
 	}
@@ -69,6 +70,21 @@ func (f *Flusher) WriteSegment(file vfs.File, table *Table, names *catalog.Catal
 	}
 	failpoint.Reach(failpoint.SegmentWritten)
 	return writer.Finish(definitions, tombstones)
+}
+
+// sortSources returns the ascending sources of a sealed table.
+func (t *Table) sortSources() []row.SourceID {
+	const maxIDsPerSource = 8 // With more, a sort is faster than a scan of the chains.
+	if int(t.sourceLimit) > maxIDsPerSource*len(t.sources) {
+		return slices.Sorted(slices.Values(t.sources))
+	}
+	sources := make([]row.SourceID, 0, len(t.sources))
+	for source := range t.sourceLimit {
+		if head := t.chains.find(source); head != nil && head.rowCount > 0 {
+			sources = append(sources, row.SourceID(source))
+		}
+	}
+	return sources
 }
 
 // SumCapacity returns the memory of the buffers that grow with irregular data.
@@ -104,6 +120,9 @@ func (p *rowPartitions) build(view *View, sources []row.SourceID) {
 	for end := view.RowCount + 1; end > 1; {
 		start := max(1, (end-1)/chunkLength*chunkLength)
 		links := table.links.sliceChunk(start, end)
+		if start > chunkLength {
+			table.links.prefetchRange(start-chunkLength, chunkLength)
+		}
 		for i := len(links) - 1; i >= 0; i-- {
 			link := &links[i]
 			index := indexes[start+uint32(i)]
@@ -123,13 +142,19 @@ func (p *rowPartitions) build(view *View, sources []row.SourceID) {
 // release drops the references to the memtable's commands.
 func (p *rowPartitions) release() { clear(p.rows) }
 
+// listRows returns the rows of the source with the given ordinal, and starts to load the first of them and of the next sources.
+func (p *rowPartitions) listRows(ordinal int) []*byte {
+	start := 0
+	if ordinal > 0 {
+		start = int(p.ends[ordinal-1])
+	}
+	p.prefetchThrough(start + 2*prefetchStepRows)
+	return p.rows[start:p.ends[ordinal]]
+}
+
 // CopyRows stores all rows of the source with the given ordinal in dst.
 func (p *rowPartitions) copyRows(dst *columnar.Rows, ordinal int) {
-	end := int(p.ends[ordinal])
-	rows := p.rows[:end]
-	if ordinal > 0 {
-		rows = rows[p.ends[ordinal-1]:]
-	}
+	rows, end := p.listRows(ordinal), int(p.ends[ordinal])
 	entries := slices.Grow(dst.Entries[:0], len(rows))[:len(rows)]
 	total := 0
 	data := dst.Data[:cap(dst.Data)]
@@ -137,7 +162,7 @@ func (p *rowPartitions) copyRows(dst *columnar.Rows, ordinal int) {
 		if i%prefetchStepRows == 0 {
 			p.prefetchThrough(end - len(rows) + i + 2*prefetchStepRows)
 		}
-		encoded := viewRow(first)
+		encoded := columnar.ViewRow(first)
 		if required := total + len(encoded) + columnar.PaddingBytes; required > len(data) {
 			data = slices.Grow(data[:total], required-total)
 			data = data[:cap(data)]
@@ -155,11 +180,6 @@ func (p *rowPartitions) prefetchThrough(end int) {
 		prefetchRows(p.rows[p.prefetchedCount:], end-p.prefetchedCount)
 		p.prefetchedCount = end
 	}
-}
-
-// viewRow returns the numbered row that starts at first.
-func viewRow(first *byte) row.Row {
-	return unsafe.Slice(first, binary.LittleEndian.Uint32(unsafe.Slice(first, row.HeaderBytes)))
 }
 
 // prefetchStepRows is the least number of rows by which loading from memory runs ahead of the copy.

@@ -1,6 +1,11 @@
 package memtable
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
+)
 
 const chunkLength = 256
 
@@ -66,6 +71,21 @@ func (l *chunkedList[Element]) find(index uint32) *Element {
 		return nil
 	}
 	return &chunk[index%chunkLength]
+}
+
+// prefetchRange starts to load those of the count elements from start on whose chunks exist. Only the writer may call it before the seal.
+func (l *chunkedList[Element]) prefetchRange(start uint32, count int) {
+	for count > 0 {
+		first := l.findRecent(start)
+		if first == nil {
+			first = l.find(start)
+		}
+		length := min(count, int(chunkLength-start%chunkLength))
+		if first != nil {
+			prefetch.Bytes(unsafe.Pointer(first), length*int(unsafe.Sizeof(*first)))
+		}
+		start, count = start+uint32(length), count-length
+	}
 }
 
 func (l *chunkedList[Element]) listChunks() []atomic.Pointer[[chunkLength]Element] {

@@ -146,7 +146,7 @@ func (t *Table) AddRows(rows []byte, names *catalog.Catalog, floor int64, isKept
 
 // PrefetchSlots starts to load what AddRows touches for rows, which are not checked yet.
 func (t *Table) PrefetchSlots(rows []byte) {
-	const maxRowCount = 64
+	const maxRowCount = 4 * chunkLength
 	if command := t.commands.findRecent(t.commandCount); command != nil {
 		prefetch.Bytes(unsafe.Pointer(command), 1)
 	}
@@ -155,12 +155,8 @@ func (t *Table) PrefetchSlots(rows []byte) {
 	}
 	// This guesses that all rows are as long as the first, and that their sources are consecutive, as a device's are.
 	rowCount := min(len(rows)/max(int(binary.LittleEndian.Uint32(rows)), row.HeaderBytes), maxRowCount)
-	if link := t.links.findRecent(t.RowCount + 1); link != nil {
-		prefetch.Bytes(unsafe.Pointer(link), rowCount*int(unsafe.Sizeof(*link)))
-	}
-	if source := row.Row(rows).Source(); uint32(source) < t.sourceLimit {
-		prefetch.Bytes(unsafe.Pointer(t.chains.extend(uint32(source))), rowCount*int(unsafe.Sizeof(chain{})))
-	}
+	t.links.prefetchRange(t.RowCount+1, rowCount)
+	t.chains.prefetchRange(uint32(row.Row(rows).Source()), rowCount)
 }
 
 // AddBatch records an applied batch that has an ID; see dedup.Records.Add.
