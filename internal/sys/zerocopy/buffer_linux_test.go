@@ -108,3 +108,38 @@ func TestSentBytesOutlastTheReuseOfTheirAddresses(t *testing.T) {
 		t.Errorf("the received bytes differ from the sent ones; error %v", err)
 	}
 }
+
+// A socket of records shows each step in which the kernel passes on the pages of a pipe.
+func TestSendPassesWholePacketsToTheSocket(t *testing.T) {
+	const stepCount, restBytes = 20, 1000 // More than a pipe holds.
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	var pool Pool
+	defer pool.Trim()
+	content := generateBytes(1 + stepCount*maxSpliceBytes + restBytes)
+	buffer := buildBuffer(t, &pool, content)
+	defer buffer.Release()
+	pipe := AcquirePipe()
+	defer pipe.Release()
+	if capacityBytes, _ := unix.FcntlInt(uintptr(pipe.writeEnd), unix.F_GETPIPE_SZ, 0); capacityBytes < pipeBytes {
+		t.Skipf("the kernel limits the pipe to %d bytes", capacityBytes)
+	}
+	unsent, expected := buffer.Extents[0][1:], content[1:] // No step starts at a page boundary.
+	record := make([]byte, 2*maxSpliceBytes)
+	for len(expected) > 0 {
+		sentBytes, err := pipe.Send(ends[0], [][]byte{unsent})
+		if err != nil && !errors.Is(err, unix.EAGAIN) {
+			t.Fatal(err)
+		}
+		unsent = unsent[sentBytes:]
+		count, err := unix.Read(ends[1], record)
+		if expectedCount := min(len(expected), maxSpliceBytes); err != nil || !bytes.Equal(record[:count], expected[:expectedCount]) {
+			t.Fatalf("a record has %d bytes and error %v, expected the next %d bytes", count, err, expectedCount)
+		}
+		expected = expected[count:]
+	}
+}

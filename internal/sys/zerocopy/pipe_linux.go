@@ -12,6 +12,9 @@ const (
 	// pipeBytes is the default of fs.pipe-max-size. With maxPipeCount, a process takes a quarter of the default fs.pipe-user-pages-soft.
 	pipeBytes    = 1 << 20
 	maxPipeCount = 16
+	// maxSpliceBytes is what one call passes to the socket. It spans at most 16 pages, which the kernel takes in one step, and fits
+	// in one TCP packet before segmentation. A step of 64 KiB leaves a remainder, which takes a packet or a pacing timer of its own.
+	maxSpliceBytes = 60 << 10
 )
 
 // Pipe carries the pages of one write to a socket.
@@ -72,7 +75,7 @@ func canSplice() bool {
 // queuePages adds references to the first pages of data to the pipe.
 func (p *Pipe) queuePages(data []byte) (count int, err error) {
 	vector := unix.Iovec{Base: &data[0]}
-	vector.SetLen(len(data))
+	vector.SetLen(min(len(data), pipeBytes/maxSpliceBytes*maxSpliceBytes))
 	return unix.Vmsplice(p.writeEnd, []unix.Iovec{vector}, unix.SPLICE_F_NONBLOCK)
 }
 
@@ -98,7 +101,7 @@ func (p *Pipe) Send(socket int, vectors [][]byte) (sentBytes int, err error) {
 	return sentBytes, nil
 }
 
-// sendVector sends the start of vector. With hasMore, its last packet waits for the next vector.
+// sendVector sends the start of vector. With hasMore, a short last packet waits for the next vector.
 func (p *Pipe) sendVector(socket int, vector []byte, hasMore bool) (count int, err error) {
 	if !Contains(vector) {
 		flags := unix.MSG_NOSIGNAL
@@ -113,11 +116,12 @@ func (p *Pipe) sendVector(socket int, vector []byte, hasMore bool) (count int, e
 		}
 		p.queuedBytes = count
 	}
+	stepBytes := min(p.queuedBytes, maxSpliceBytes)
 	flags := unix.SPLICE_F_NONBLOCK
-	if hasMore || p.queuedBytes < len(vector) {
+	if stepBytes < maxSpliceBytes && (hasMore || stepBytes < len(vector)) {
 		flags |= unix.SPLICE_F_MORE
 	}
-	splicedBytes, err := unix.Splice(p.readEnd, nil, socket, nil, p.queuedBytes, flags)
+	splicedBytes, err := unix.Splice(p.readEnd, nil, socket, nil, stepBytes, flags)
 	if err != nil {
 		return 0, err
 	}
