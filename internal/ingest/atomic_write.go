@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ func (r *requestState) checkLimits() error {
 		return nil
 	}
 	r.releaseSlots()
+	moveDecidingPartFirst(r.parts)
 	var refusals []replica.Part
 	for remaining := r.parts; len(remaining) > 0 && r.invalidCount == 0; {
 		count := 1
@@ -138,7 +140,24 @@ func (r *requestState) preventOtherAttempts(parts []replica.Part) (isStored bool
 	if err := r.retainTurbines(); err != nil {
 		return false, err
 	}
-	return r.writeRefusals(refusals, false)
+	if isStored, err = r.writeRefusals(refusals[:min(1, len(refusals))], false); err != nil || isStored || len(refusals) <= 1 {
+		return isStored, err
+	}
+	return r.writeRefusals(refusals[1:], false)
+}
+
+// moveDecidingPartFirst moves the part with the least shard and key to the start of parts. Every copy of a batch sends that part, or its refusal,
+// before all others. Its shard thus decides between a copy that a limit refuses and a concurrent one that finds room.
+func moveDecidingPartFirst(parts []replica.Part) {
+	readKey := func(part replica.Part) uint64 {
+		header, _, _ := row.ParseBatch(part.Command) // splitRows has written the header.
+		return header.Key.ID
+	}
+	for index := range parts {
+		if cmp.Or(cmp.Compare(parts[index].Shard, parts[0].Shard), cmp.Compare(readKey(parts[index]), readKey(parts[0]))) < 0 {
+			parts[0], parts[index] = parts[index], parts[0]
+		}
+	}
 }
 
 // omitAllRows returns the omissions of each of parts, with all its rows. It replaces the commands with ones that have names.

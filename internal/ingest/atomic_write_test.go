@@ -4,7 +4,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
@@ -183,4 +185,57 @@ func TestMalformedAtomicWriteAgreesWithAnAttemptAtAnEarlierRelease(t *testing.T)
 		t.Errorf("a delayed attempt refused the lines %v and stored %d readings, expected all and none", lines, len(engine.Readings()))
 	}
 	requireNoMemoryHeld(t, writer)
+}
+
+// One copy of a batch exceeds the series limit. Then a deletion makes room, and a second copy passes its checks.
+func TestConcurrentCopiesOfAnAtomicWriteStoreAllLinesOrNone(t *testing.T) {
+	const readingCount = 21
+	body := formatTurbineLines(10, 1, 5) + "m,turbine=t0 a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1,j=1,k=1 5\n"
+	for recordCount := range 4 { // The refusals that the first copy has recorded when the second writes.
+		engine := &ingesttest.Engine{SeriesLimit: 10}
+		checked, resumed, secondResult := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+		reportChecked := sync.OnceFunc(func() { close(checked) })
+		second := &interruptedEngine{Engine: engine, beforeAppend: func() {
+			reportChecked()
+			<-resumed
+		}}
+		finishSecond := sync.OnceValue(func() error {
+			close(resumed)
+			return <-secondResult
+		})
+		appendCount := 0
+		first := &interruptedEngine{Engine: engine, beforeAppend: func() {
+			if appendCount == 0 {
+				engine.SeriesLimit = 0
+				go func() { secondResult <- writeAtomically(newTestWriter(second), "id", body) }()
+				<-checked
+			}
+			if appendCount++; appendCount > recordCount {
+				_ = finishSecond() // It is checked below.
+			}
+		}}
+		errs := []error{writeAtomically(newTestWriter(first), "id", body), finishSecond()}
+		for _, err := range errs {
+			if recordCount > 0 {
+				requireNothingStored(t, engine, err)
+			} else if err != nil || len(engine.Readings()) != readingCount {
+				t.Errorf("actual %v with %d readings, expected all %d", err, len(engine.Readings()), readingCount)
+			}
+		}
+	}
+}
+
+// interruptedEngine writes one part at a time, and calls beforeAppend before each that is no lookup.
+type interruptedEngine struct {
+	*ingesttest.Engine
+	beforeAppend func()
+}
+
+func (e *interruptedEngine) Write(parts []replica.Part, deadline time.Time, isBackfill bool) {
+	for index := range parts {
+		if header, _, err := row.ParseBatch(parts[index].Command); err == nil && !header.IsLookup {
+			e.beforeAppend()
+		}
+		e.Engine.Write(parts[index:index+1], deadline, isBackfill)
+	}
 }

@@ -72,7 +72,11 @@ func (r *requestState) submitParts() error {
 	}
 	defer r.endSubmission()
 	var tally outcomeTally
-	for pending := r.parts; len(pending) > 0; {
+	pending, deferred := r.parts, []replica.Part(nil)
+	if r.refusesPartialWrite && r.hasID && len(pending) > 1 { // See moveDecidingPartFirst.
+		pending, deferred = pending[:1], pending[1:]
+	}
+	for len(pending) > 0 {
 		if err := r.retainTurbines(); err != nil {
 			tally.addPart(&replica.Part{Shard: pending[0].Shard, Outcome: replica.Rejected, Reason: err.Error()})
 			break
@@ -83,7 +87,7 @@ func (r *requestState) submitParts() error {
 		detachOmissions(pending)
 		r.learnResolutions(pending)
 		if r.refusesPartialWrite && tally == (outcomeTally{}) && areAllRefused(pending) {
-			if err := r.rejectUnlessStored(pending, pending); err != nil {
+			if err := r.rejectUnlessStored(pending[:len(pending)+len(deferred)], pending); err != nil {
 				return err
 			}
 		}
@@ -100,7 +104,9 @@ func (r *requestState) submitParts() error {
 			}
 			r.reportOmittedLines(part)
 		}
-		pending = retries
+		if pending = retries; len(pending) == 0 && tally.toError() == nil {
+			pending, deferred = deferred, nil
+		}
 	}
 	return tally.toError()
 }

@@ -268,7 +268,9 @@ func (h *proposalHandler) answerScopeCheck(g *group, p *proposal, header row.Bat
 
 // appendBatch appends a valid batch, unless its series exceed a limit or its ID is known.
 func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHeader, rows []byte) {
-	if len(rows) == 0 { // The request is being refused as a whole.
+	// The lookup of a refusal leaves the room of a concurrent copy, which may yet be written.
+	isRefusalLookup := len(rows) == 0 && header.IsLookup && len(row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints) > 0
+	if len(rows) == 0 && !isRefusalLookup { // The request is being refused as a whole.
 		h.seriesMemory.releaseCheck(g, header.Key)
 	}
 	// A stored batch needs room only for series that were deleted since. Otherwise the limit comes
@@ -290,7 +292,9 @@ func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHea
 		}
 	}
 	if header.IsLookup {
-		h.seriesMemory.holdCheck(g, p, header.Key)
+		if !isRefusalLookup {
+			h.seriesMemory.holdCheck(g, p, header.Key)
+		}
 		h.answer(g, p, Absent, nil)
 		return
 	}

@@ -17,13 +17,15 @@ func encodeNewSeries(requestNumber uint64, isLookup bool, field string) []byte {
 }
 
 func TestCheckHoldsItsSeriesUntilItsWrite(t *testing.T) {
+	lookup := row.AppendBatchHeader(nil, row.BatchHeader{Key: row.BatchKey{ID: 1}, HasID: true, IsLookup: true})
 	for name, test := range map[string]struct {
 		next                    []byte
 		expected, expectedRival Outcome
 	}{
-		"written":   {encodeNewSeries(1, false, "checked"), Committed, SeriesLimit},
-		"refused":   {row.AppendBatchHeader(nil, row.BatchHeader{Key: row.BatchKey{ID: 1}, HasID: true, IsLookup: true}), Absent, Committed},
-		"abandoned": {expectedRival: Committed},
+		"written":                     {encodeNewSeries(1, false, "checked"), Committed, SeriesLimit},
+		"refused":                     {row.AppendBatchHeader(nil, row.BatchHeader{Key: row.BatchKey{ID: 1}, HasID: true, IsLookup: true}), Absent, Committed},
+		"refusal of a copy looked up": {row.AppendOmissions(lookup, row.Omissions{Fingerprints: make([]byte, 8), RequiredFloor: math.MinInt64}), Absent, Unknown},
+		"abandoned":                   {expectedRival: Committed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newHostMesh(t)
