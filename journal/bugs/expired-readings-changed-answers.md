@@ -17,8 +17,7 @@ but a turbine that has stood still since before the floor showed 100% availabili
 
 **Cost.** A rounded PromQL selector, a refused InfluxQL statement and an export each take one more round to the shards, which refuse at their first source. Reads above the floor take no further round. On one node, a rounded panel of 100 series took 7.8 to 8.1 ms for 7.7 to 7.9 under 0.6.0, and `last` 1.3 to 1.4 ms for 1.2 to 1.3.
 
-**Left open.** A series whose strings have *all* expired, and none of whose numbers have, still looks intact to a late selector. Telling them apart needs a record per series of what expired,
-which existing data lacks. Leaving every existing series its floor would end the import of history into them. `TestKnownIssueLaterSelectorMissesStringsThatHaveAllExpired` shows it.
+**Left open** were [strings that have all expired](late-selector-missed-expired-strings.md), and two checks that [started from the node's map](outdated-map-gave-partial-answers.md).
 
 **Tests.** `TestExpiredReadingThatCouldChangeAnAnalysisIsRefused`, `TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired`, `TestExportAsksTheShardsOfANodeWithoutAFloor` and `TestLaterSelectorLeavesTheFloorOfASeriesWithAnEarlierString`.
 `TestEveryWayToAnAnswerAgrees` asks nine questions in 29 forms: through each API, twice, whole and split, on a held snapshot, and on three states of retention with three maps each.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
@@ -13,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/series"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/memtable"
 )
 
 // AwaitsKeepExamination reports whether the floor of some kept series may still fall; see Snapshot.ExamineKeptSeries.
@@ -24,7 +26,7 @@ func (s *Store) AwaitsKeepExamination() bool {
 }
 
 // ExamineKeptSeries returns the command that finishes the next keep.Examination, or nil if none is due or ctx has ended.
-// A series has lost nothing if it has readings, none of which is a string, and no rollup below its floor. Expired strings leave no trace.
+// A series has lost nothing if it has readings, none of which is a string, and neither a rollup nor a trace of a string below its floor.
 func (s *Snapshot) ExamineKeptSeries(ctx context.Context) []byte {
 	due, isDue := s.keep.FindExamination()
 	if !isDue {
@@ -33,9 +35,12 @@ func (s *Snapshot) ExamineKeptSeries(ctx context.Context) []byte {
 	reader := s.NewReader()
 	reader.SetObjectAccess(ObjectAccess{Context: ctx})
 	var intact series.Set
+	listTombstones := sync.OnceValues(func() ([]memtable.Tombstone, error) { return s.listTombstones(0) })
 	s.Catalog().VisitSet(due.Series, func(selection catalog.Selection) bool {
 		if fields, err := reader.findIntactFields(selection, due.Floor); err == nil { // A source that cannot be read keeps its floor.
-			intact = intact.AddFields(selection.Source, fields)
+			intact = intact.AddFields(selection.Source, slices.DeleteFunc(fields, func(field row.FieldIndex) bool {
+				return reader.mayHaveExpiredStrings(selection.Source, field, due.Floor, listTombstones)
+			}))
 		}
 		return ctx.Err() == nil
 	})
@@ -86,6 +91,22 @@ func (r *Reader) findIntactFields(selection catalog.Selection, floor int64) ([]r
 	})
 	slices.Sort(withStrings)
 	return removeFields(selection.Fields, withStrings), err
+}
+
+// mayHaveExpiredStrings reports whether a series has a day below floor with only strings and no deletion, or cannot be read.
+func (r *Reader) mayHaveExpiredStrings(source row.SourceID, field row.FieldIndex, floor int64, listTombstones func() ([]memtable.Tombstone, error)) bool {
+	expired := segment.Intersect(segment.From(r.snapshot.floors.Rollups), segment.Before(floor))
+	days, err := r.rollups.ListDaysWithoutNumbers(catalog.Selection{Source: source, Fields: []row.FieldIndex{field}}, expired)
+	if err != nil || len(days) == 0 {
+		return err != nil
+	}
+	tombstones, err := listTombstones()
+	for _, tombstone := range tombstones {
+		if tombstone.HasSeries(source, field) && tombstone.Times.Min <= tombstone.Times.Max {
+			days = days.Remove(segment.Widen(tombstone.Times, segment.Day))
+		}
+	}
+	return err != nil || len(days) > 0
 }
 
 // applyKeepExamination lowers the floor of intact series. It deletes what they have below their former floor: that can only be

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
@@ -118,7 +119,42 @@ func TestLaterSelectorLeavesTheFloorOfASeriesWithAnEarlierString(t *testing.T) {
 	}
 }
 
-// A series whose strings have all expired, and whose numbers have not, cannot be told from one that has lost nothing.
+func TestLaterSelectorLeavesTheFloorOfASeriesWhoseStringsHaveAllExpired(t *testing.T) {
+	for _, rowsPerDay := range []int64{1, 1440} { // They select the depth of the rollups.
+		options, now := makeSmallOptions(), testStartTime
+		options.Now, options.MinRollupRows = func() time.Time { return now }, 4
+		f := keepFixture{openReplica(t, memfs.New(), options), t}
+		for field, value := range map[string]row.Value{"status": row.StringValue([]byte("running")), "deleted": row.IntValue(1), "other": row.IntValue(1)} {
+			command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+			for index := range rowsPerDay {
+				command = row.AppendNamedRow(command, makeSourceKey("t0"), 5*segment.Day+index*segment.Day/rowsPerDay, row.NamedField{Name: field, Value: value})
+			}
+			f.applyCommand(command)
+		}
+		fields := []string{"status", "deleted", "later"}
+		for _, field := range fields {
+			f.writeReading(field, 15, row.IntValue(1))
+		}
+		f.compactFiles()
+		now = now.Add(2 * time.Hour) // The update of the rollups becomes due.
+		f.compactFiles()
+		deletion, err := EncodeDeletion([]string{"deleted"}, segment.Before(10*segment.Day))
+		requireNoError(t, err)
+		f.applyCommand(deletion)
+		f.applyCommand(EncodeRetention(10*segment.Day, math.MinInt64))
+		f.compactFiles()
+		f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{`{turbine="t0"}`}}))
+		f.applyCommand(f.examineKeptSeries())
+		for _, field := range fields {
+			f.writeReading(field, 6, row.IntValue(1))
+		}
+		f.requireDays("status", 15)
+		f.requireDays("deleted", 6, 15)
+		f.requireDays("later", 6, 15)
+	}
+}
+
+// The only trace of expired strings is in the daily rollups of a replica that computed those before the expiry.
 func TestKnownIssueLaterSelectorMissesStringsThatHaveAllExpired(t *testing.T) {
 	f := keepFixture{openReplica(t, memfs.New(), makeSmallOptions()), t}
 	f.writeReading("status", 5, row.StringValue([]byte("running")))

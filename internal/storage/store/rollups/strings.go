@@ -3,6 +3,7 @@ package rollups
 import (
 	"errors"
 
+	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
@@ -28,6 +29,22 @@ func (u *updater) markStringDays(depth uint8) {
 	}
 	markerCount := len(u.old)
 	u.old, u.output = u.output, overlayRecords(append(u.old, u.output...), markerCount, segment.Day, &u.scratch)
+}
+
+// ListDaysWithoutNumbers returns the days within times for which the derived rollups show that series has had only strings, or that
+// its readings were deleted. Those records outlast the readings, but a replica that computed its rollups after their expiry has none.
+func (r *Reader) ListDaysWithoutNumbers(series catalog.Selection, times row.TimeRange) (days segment.TimeSet, err error) {
+	r.layers.BeginSource(series)
+	r.dayRecords, err = r.loadRecords(r.dayRecords, r.version.Rollups.Derived[segment.LevelDay], series.Fields[0], times, rollup.AllFields)
+	for i := range r.dayRecords {
+		if record := &r.dayRecords[i]; record.Count == 0 && !record.IsNumericDay && !record.IsTerminator {
+			days = days.Add(segment.LocateBucket(record.FirstTimestamp, segment.Day))
+		}
+	}
+	for _, outdated := range r.version.ListUnusableDays(true) { // Release 0.5.0 writes the same record for a day without readings.
+		days = days.Remove(outdated)
+	}
+	return days, err
 }
 
 // sendWithStrings is sendThroughRollups on the days that are known to have no string, and sendBase on all others.
