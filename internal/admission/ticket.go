@@ -74,6 +74,7 @@ const (
 	stateWaiting
 	stateHeld
 	stateOverdue // It computes after its lease.
+	stateSuspended
 )
 
 // IsHeld reports whether Acquire has succeeded since the last Release.
@@ -123,7 +124,7 @@ func (s *Slot) Release() {
 		l.removeHolder(s)
 	case stateOverdue:
 		q.overdueCount--
-	default: // Its lease has expired.
+	default: // Its lease has expired, or it is suspended.
 	}
 	s.state = stateFree
 	s.lane = nil

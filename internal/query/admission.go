@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/query/fanout"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/query/resources"
 )
@@ -59,6 +60,29 @@ func admit(ctx context.Context, resource *admission.Resource, ticket *admission.
 		return plan.WrapOverload(err)
 	}
 	return err
+}
+
+// maxSuspendedQueries bounds the queries that wait for the directory without a slot. Further ones keep theirs.
+const maxSuspendedQueries = 1024
+
+// Bind returns the context for the ticket's reads.
+func (t *Ticket) Bind(ctx context.Context) context.Context { return fanout.WithSuspender(ctx, t) }
+
+// Suspend implements fanout.Suspender.
+func (t *Ticket) Suspend() (resume func()) {
+	s := t.service
+	var resumeSlot func()
+	if s.suspendedCount.Add(1) <= maxSuspendedQueries {
+		resumeSlot = s.budget.Queries.Suspend(&t.slot) // A slot of LongQueries bounds the memory that its holder is about to take.
+	}
+	if resumeSlot == nil {
+		s.suspendedCount.Add(-1)
+		return nil
+	}
+	return func() {
+		resumeSlot()
+		s.suspendedCount.Add(-1)
+	}
 }
 
 // ChargePatterns must precede the parsing of selectors or PromQL expressions, which compiles their regular expressions.

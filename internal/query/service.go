@@ -25,6 +25,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,7 +49,9 @@ type Service struct {
 	dispatcher    *fanout.Dispatcher
 	sharedAnswers sharingTable[PieceFlags]
 	sharedFrames  sharingTable[byte]
-	metrics       struct {
+	// suspendedCount is the number of tickets between Suspend and its resume.
+	suspendedCount atomic.Int32
+	metrics        struct {
 		durations     *prometheus.HistogramVec
 		failures      *prometheus.CounterVec
 		refusals      prometheus.Counter // One of failures.

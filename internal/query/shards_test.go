@@ -26,8 +26,8 @@ type conditionalRouter struct {
 	isRefuted *atomic.Bool
 }
 
-func (r conditionalRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (directory.ReadPlan, error) {
-	plan, err := r.Router.PlanRead(selectors, isLinearizable)
+func (r conditionalRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error) {
+	plan, err := r.Router.PlanRead(selectors, isLinearizable, beforeWait)
 	if !r.isRefuted.Load() {
 		plan.Conditions = []directory.Condition{{Shard: 1}}
 	}

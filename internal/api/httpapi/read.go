@@ -96,7 +96,7 @@ func admitQuery(service *query.Service, handler func(http.ResponseWriter, *http.
 		}
 		defer ticket.Release()
 		interrupt := func() { setWriteTimeout(response, 0) }
-		handler(response, request.WithContext(query.WithInterruption(request.Context(), interrupt)), ticket)
+		handler(response, request.WithContext(query.WithInterruption(ticket.Bind(request.Context()), interrupt)), ticket)
 	}
 }
 

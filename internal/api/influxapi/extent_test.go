@@ -21,7 +21,7 @@ type growingRouter struct {
 	planCount *atomic.Int64
 }
 
-func (r growingRouter) PlanRead([][]*labels.Matcher, bool) (directory.ReadPlan, error) {
+func (r growingRouter) PlanRead([][]*labels.Matcher, bool, func()) (directory.ReadPlan, error) {
 	return directory.ReadPlan{Shards: sharding.ListShards(int(r.planCount.Add(1)))}, nil
 }
 

@@ -56,7 +56,7 @@ type Transport interface {
 type Router interface {
 	Layout() sharding.Layout
 	DirectoryEpoch() sharding.DirectoryEpoch
-	PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (directory.ReadPlan, error)
+	PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error)
 	PlanAllShards() directory.ReadPlan
 	DiscardCondition(failed directory.Condition)
 	ListCurrentShards(selectors [][]*labels.Matcher) []topology.ShardID

@@ -67,12 +67,16 @@ func (d *Dispatcher) planRead(ctx context.Context, p *plan.Plan, selectors [][]*
 	}
 	isLinearizable := p.Consistency == plan.ConsistencyLeader
 	lookUp := func() (visited directory.ReadPlan, err error) {
+		var resume func()
 		defer func() {
+			if resume != nil {
+				resume()
+			}
 			if recovered := recover(); recovered != nil {
 				err = plan.ReportPanic(recovered)
 			}
 		}()
-		if visited, err = d.Config.Router.PlanRead(selectors, isLinearizable); err != nil {
+		if visited, err = d.Config.Router.PlanRead(selectors, isLinearizable, func() { resume = suspendAdmission(ctx) }); err != nil {
 			err = fmt.Errorf("%w: %w", plan.ErrUnavailable, err)
 		} else if p.Feed != nil && d.Config.Router.DirectoryEpoch() > p.Feed.DirectoryEpoch {
 			// A rebuild forgets the shards of deleted series, whose readings the subscriber may have received after its cursor.

@@ -1,0 +1,77 @@
+package query
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
+	"github.com/juniper-grid/sensorlog/internal/query/fanout"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
+	"github.com/juniper-grid/sensorlog/internal/query/resources"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
+)
+
+// slowRouter fails each read after lookupDuration, so that it needs no shard.
+type slowRouter struct {
+	Router
+	lookupDuration time.Duration
+}
+
+func (r slowRouter) PlanRead(_ [][]*labels.Matcher, _ bool, beforeWait func()) (directory.ReadPlan, error) {
+	beforeWait()
+	time.Sleep(r.lookupDuration)
+	return directory.ReadPlan{}, context.DeadlineExceeded
+}
+
+// countRefusedQueries sends queryCount queries, one per interval, to a node of one core whose writes wait for the directory too.
+func countRefusedQueries(t *testing.T, queryCount int, interval, lookupDuration time.Duration) int {
+	var refusedCount atomic.Int32
+	synctest.Test(t, func(t *testing.T) {
+		queue := admission.NewQueue(1)
+		service := &Service{budget: resources.NewBudget(queue, memory.NewBudget(64<<20))}
+		service.metrics.refusals = prometheus.NewCounter(prometheus.CounterOpts{})
+		dispatcher := &fanout.Dispatcher{Config: Config{Router: slowRouter{lookupDuration: lookupDuration}}}
+		var queries sync.WaitGroup
+		for range queryCount {
+			queue.RecordLiveWrite(4*lookupDuration, 0)
+			queries.Go(func() {
+				ticket, err := service.Admit(t.Context())
+				if err != nil {
+					refusedCount.Add(1)
+					return
+				}
+				defer ticket.Release()
+				_ = dispatcher.VisitShards(ticket.Bind(t.Context()), &plan.Plan{Request: Request{Timeout: time.Hour}}, nil, nil)
+			})
+			time.Sleep(interval)
+		}
+		queries.Wait()
+		if heldCount, _ := service.budget.Queries.CountSlots(admission.Dashboard); heldCount != 0 || service.suspendedCount.Load() != 0 {
+			t.Errorf("%d slots are held and %d suspended, expected none", heldCount, service.suspendedCount.Load())
+		}
+	})
+	return int(refusedCount.Load())
+}
+
+func TestSlowDirectoryCausesNoRefusedQuery(t *testing.T) {
+	for _, lookupDuration := range []time.Duration{55 * time.Millisecond, 3 * time.Second} {
+		if actual := countRefusedQueries(t, 500, 10*time.Millisecond, lookupDuration); actual != 0 {
+			t.Errorf("%d queries were refused with lookups of %v, expected 0", actual, lookupDuration)
+		}
+	}
+}
+
+func TestQueriesThatWaitForTheDirectoryAreBounded(t *testing.T) {
+	const queryCount = 3 * maxSuspendedQueries
+	if actual := queryCount - countRefusedQueries(t, queryCount, time.Millisecond, time.Minute); actual > maxSuspendedQueries*3/2 {
+		t.Errorf("%d queries were admitted, expected little more than %d", actual, maxSuspendedQueries)
+	}
+}
