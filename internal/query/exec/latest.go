@@ -72,6 +72,7 @@ func (w *worker) writeLatestRow(readings *latest.Row) error {
 			return err
 		}
 	}
+	readings.PrefetchPinned()
 	return w.encoder.AppendLatestRow(readings)
 }
 

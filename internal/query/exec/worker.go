@@ -20,8 +20,9 @@ import (
 
 // Costs are in units of about one reading. They decide only how often a worker reads the clock.
 const (
-	seriesCost     = 64
-	clockCheckCost = 4096
+	seriesCost       = 64
+	latestSeriesCost = 16
+	clockCheckCost   = 4096
 )
 
 // A worker that reads a long range waits for its memory.
@@ -318,6 +319,9 @@ func (w *worker) processSource(selection catalog.Selection) (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if w.plan.Operation == plan.OperationLatest {
+		return w.charge(seriesCost + latestSeriesCost*len(selection.Fields))
 	}
 	return w.charge(seriesCost * len(selection.Fields))
 }

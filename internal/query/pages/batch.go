@@ -23,14 +23,18 @@ type BatchSink interface {
 }
 
 // LatestBatch holds the latest readings of one shard for the coordinator on the same node, which visits them in place.
-// It refers to no snapshot, and to each list of names without a copy.
+// It refers to no snapshot, and to each list of names and each pinned row without a copy.
 type LatestBatch struct {
 	sources    []batchSource
 	timestamps []int64
 	bits       []uint64
 	kinds      []row.Kind
 	text       []byte // The key and then the strings of each source.
-	nameBytes  int    // Of the lists that may be the batch's alone.
+	pins       []latest.Pin
+	// readingCount includes the readings of pins.
+	readingCount int
+	// referencedBytes is the size of the lists of names that may be the batch's alone, and of the strings of pins.
+	referencedBytes int
 	// fingerprint is the memory of LatestRun.ComputeFingerprint.
 	fingerprint RunFingerprint
 }
@@ -39,7 +43,15 @@ type LatestBatch struct {
 type batchSource struct {
 	names                               catalog.NameList
 	start, end, keyStart, keyEnd, limit uint32
+	// The batch has firstOrdinal readings before those of the source, and endOrdinal with them.
+	firstOrdinal, endOrdinal uint32
+	pinNumber                uint32 // One more than the index of its pin, or 0. A pinned source has only its key in the arrays.
 }
+
+const (
+	sourceBytes = int(unsafe.Sizeof(batchSource{}))
+	pinBytes    = int(unsafe.Sizeof(latest.Pin{}))
+)
 
 var latestBatchPool = sync.Pool{New: func() any { return new(LatestBatch) }}
 
@@ -48,27 +60,34 @@ func AcquireLatestBatch() *LatestBatch { return latestBatchPool.Get().(*LatestBa
 
 // Release ends the use of b.
 func (b *LatestBatch) Release() {
-	if cap(b.timestamps) <= maxPooledBatchReadings && cap(b.text) <= latestReadingBytes*maxPooledBatchReadings {
-		b.Reset()
+	b.Reset()
+	if max(cap(b.timestamps), cap(b.sources)) <= maxPooledBatchReadings && cap(b.text) <= latestReadingBytes*maxPooledBatchReadings {
 		latestBatchPool.Put(b)
 	}
 }
 
 // Reset empties b and keeps its memory.
 func (b *LatestBatch) Reset() {
+	for index := range b.pins {
+		b.pins[index].Release()
+	}
+	clear(b.pins)
+	clear(b.fingerprint.sources[:min(len(b.sources), cap(b.fingerprint.sources))])
 	clear(b.sources)
-	clear(b.fingerprint.sources[:cap(b.fingerprint.sources)])
-	*b = LatestBatch{sources: b.sources[:0], timestamps: b.timestamps[:0], bits: b.bits[:0], kinds: b.kinds[:0], text: b.text[:0], fingerprint: b.fingerprint}
+	*b = LatestBatch{
+		sources: b.sources[:0], timestamps: b.timestamps[:0], bits: b.bits[:0], kinds: b.kinds[:0], text: b.text[:0], pins: b.pins[:0],
+		fingerprint: b.fingerprint,
+	}
 }
 
 // SizeBytes returns the memory that the content of b takes.
 func (b *LatestBatch) SizeBytes() int {
-	return latestReadingBytes*len(b.timestamps) + len(b.text) + b.nameBytes + len(b.sources)*int(unsafe.Sizeof(batchSource{}))
+	return latestReadingBytes*b.readingCount + len(b.text) + b.referencedBytes + len(b.sources)*sourceBytes + len(b.pins)*pinBytes
 }
 
 // MeasureRow returns at least what AddRow adds to SizeBytes.
 func MeasureRow(key []byte, readings *latest.Row) int {
-	return latestReadingBytes*len(readings.Timestamps) + len(key) + len(readings.Values.Text) + len(readings.Names) + int(unsafe.Sizeof(batchSource{}))
+	return latestReadingBytes*len(readings.Timestamps) + len(key) + len(readings.Values.Text) + len(readings.Names) + sourceBytes + pinBytes
 }
 
 // AddRow appends the readings of the source with the given key. The batch must stay below 4 GiB.
@@ -79,6 +98,16 @@ func (b *LatestBatch) AddRow(key []byte, readings *latest.Row) {
 	b.sources = append(b.sources, batchSource{}) // It is filled in place, since a copy would wait for the stores of its fields.
 	added := &b.sources[len(b.sources)-1]
 	added.names, added.start, added.keyStart, added.keyEnd = readings.Names, uint32(len(b.timestamps)), uint32(len(b.text)), uint32(len(b.text)+len(key))
+	added.firstOrdinal = uint32(b.readingCount)
+	b.readingCount += len(readings.Timestamps)
+	added.endOrdinal = uint32(b.readingCount)
+	b.text = append(b.text, key...)
+	if readings.IsPinned() {
+		b.pins = append(b.pins, readings.Pin())
+		b.referencedBytes += len(readings.Values.Text)
+		added.end, added.limit, added.pinNumber = added.start, added.keyEnd, uint32(len(b.pins))
+		return
+	}
 	if len(readings.Timestamps) < latest.MinCachedFields { // Three calls of memmove would take longer.
 		for index, timestamp := range readings.Timestamps {
 			b.timestamps, b.bits, b.kinds = append(b.timestamps, timestamp), append(b.bits, readings.Values.Bits[index]), append(b.kinds, readings.Values.Kinds[index])
@@ -88,11 +117,9 @@ func (b *LatestBatch) AddRow(key []byte, readings *latest.Row) {
 		b.bits = append(b.bits, readings.Values.Bits...)
 		b.kinds = append(b.kinds, readings.Values.Kinds...)
 	}
-	b.text = append(append(b.text, key...), readings.Values.Text...)
+	b.text = append(b.text, readings.Values.Text...)
 	added.end, added.limit = uint32(len(b.timestamps)), uint32(len(b.text))
-	if !readings.HasCachedNames() {
-		b.nameBytes += len(readings.Names)
-	}
+	b.referencedBytes += len(readings.Names)
 }
 
 // CountSources returns the number of sources that have a reading in b.
@@ -103,6 +130,11 @@ func (b *LatestBatch) readSource(dst *LatestReadings, source *batchSource) {
 	dst.Key = b.text[source.keyStart:source.keyEnd]
 	dst.Names = viewNames(source.names)
 	dst.SharedNames = string(source.names)
+	if source.pinNumber != 0 {
+		pin := &b.pins[source.pinNumber-1]
+		dst.Timestamps, dst.Values = pin.Timestamps, pin.Values
+		return
+	}
 	dst.Timestamps = b.timestamps[source.start:source.end]
 	dst.Values.Bits = b.bits[source.start:source.end]
 	dst.Values.Kinds = b.kinds[source.start:source.end]

@@ -34,7 +34,7 @@ func (r *LatestRun) Claim() { r.isClaimed = true }
 
 // CountReadings returns the number of series in r.
 func (r *LatestRun) CountReadings() int {
-	return int(r.sources[len(r.sources)-1].end - r.sources[0].start)
+	return int(r.sources[len(r.sources)-1].endOrdinal - r.sources[0].firstOrdinal)
 }
 
 // VisitSources passes each source to visit.
@@ -48,6 +48,9 @@ func (r *LatestRun) visitSources(dst *LatestReadings, first int, visit LatestVis
 		if index+1 < len(r.sources) { // Most sources have a list of their own, which no recent work has loaded.
 			names := r.sources[index+1].names
 			prefetch.Bytes(unsafe.Pointer(unsafe.StringData(string(names))), min(len(names), maxPrefetchedNameBytes))
+			if number := r.sources[index+1].pinNumber; number != 0 {
+				r.batch.pins[number-1].Prefetch()
+			}
 		}
 		r.readSource(dst, index)
 		if err := visit(dst); err != nil {
@@ -59,7 +62,7 @@ func (r *LatestRun) visitSources(dst *LatestReadings, first int, visit LatestVis
 
 func (r *LatestRun) readSource(dst *LatestReadings, index int) {
 	r.batch.readSource(dst, &r.sources[index])
-	dst.FirstOrdinal = r.firstOrdinal + int(r.sources[index].start-r.sources[0].start)
+	dst.FirstOrdinal = r.firstOrdinal + int(r.sources[index].firstOrdinal-r.sources[0].firstOrdinal)
 }
 
 // ComputeKey returns a hash of the first source's key and names. New readings of the same series do not change it.
@@ -80,6 +83,7 @@ type RunFingerprint struct {
 type sourceShape struct {
 	names               catalog.NameList
 	keyBytes, textBytes uint32
+	contentID           uint64 // That of its pin, or 0 if the digests cover its readings.
 }
 
 // ComputeFingerprint returns a value that is valid during the visitor's call.
@@ -88,7 +92,11 @@ func (r *LatestRun) ComputeFingerprint() *RunFingerprint {
 	dst.sources = slices.Grow(dst.sources[:0], len(r.sources))
 	for index := range r.sources {
 		source := &r.sources[index]
-		dst.sources = append(dst.sources, sourceShape{source.names, source.keyEnd - source.keyStart, source.limit - source.keyEnd})
+		var contentID uint64
+		if source.pinNumber != 0 {
+			contentID = r.batch.pins[source.pinNumber-1].ContentID
+		}
+		dst.sources = append(dst.sources, sourceShape{source.names, source.keyEnd - source.keyStart, source.limit - source.keyEnd, contentID})
 	}
 	first, last := &r.sources[0], &r.sources[len(r.sources)-1]
 	dst.digests = [...]xxh3.Uint128{
@@ -117,12 +125,12 @@ func (f *RunFingerprint) Equal(other *RunFingerprint) bool {
 // It returns the index of the next source.
 func (d *Decoder) VisitBatch(batch *LatestBatch, first, maxReadings int) (next int, err error) {
 	sources := batch.sources
-	limit := int(sources[first].start) + maxReadings
-	if len(batch.timestamps) < limit+maxReadings/2 { // A short remainder joins this run.
-		limit = len(batch.timestamps)
+	limit := int(sources[first].firstOrdinal) + maxReadings
+	if batch.readingCount < limit+maxReadings/2 { // A short remainder joins this run.
+		limit = batch.readingCount
 	}
 	next = first + 1
-	for next < len(sources) && int(sources[next].start) < limit {
+	for next < len(sources) && int(sources[next].firstOrdinal) < limit {
 		next++
 	}
 	run := &d.run

@@ -52,7 +52,7 @@ type LatestReadings struct {
 	Run *LatestRun
 }
 
-// A LatestVisitor is like a ReadingsVisitor, for latest readings.
+// A LatestVisitor is like a ReadingsVisitor, for latest readings. It must not modify them, since they may be those of a cache.
 type LatestVisitor func(*LatestReadings) error
 
 // VisitSeries passes the readings to visit one series at a time.

@@ -49,13 +49,18 @@ func NewCache(budget *memory.Budget) Cache {
 	return Cache{cache.New[row.SourceID, *block](budget, 1), cache.New[struct{}, *flushedRows](budget, 1)}
 }
 
-// copyRow updates the entry of selection.Source, which has fieldCount fields, and appends the selected readings from
-// times.Min on to the empty dst. A reading after times.Max gets KindAbsent, and its field is added to dst.NewerFields.
+// copyRow updates the entry of selection.Source, which has fieldCount fields. If all its readings are selected and within times, it
+// sets reader.pinned. Otherwise it appends the selected readings from times.Min on to the empty reader.result, where
+// a reading after times.Max gets KindAbsent, and its field is added to NewerFields.
 // copyRow reports false if the entry is newer than the reader's state.
-func (c Cache) copyRow(dst *Row, reader *Reader, selection catalog.Selection, fieldCount int, times row.TimeRange) (bool, error) {
+func (c Cache) copyRow(reader *Reader, selection catalog.Selection, fieldCount int, times row.TimeRange) (bool, error) {
 	source := selection.Source
 	position := reader.state.LocateSource(source)
-	owner := c.blocks.GetOrCreate(source/blockSources, int64(unsafe.Sizeof(block{})), func() *block { return new(block) })
+	if reader.lastBlock == nil || reader.lastBlockIndex != source/blockSources {
+		reader.lastBlockIndex = source / blockSources
+		reader.lastBlock = c.blocks.GetOrCreate(reader.lastBlockIndex, int64(unsafe.Sizeof(block{})), func() *block { return new(block) })
+	}
+	owner := reader.lastBlock
 	current := &owner.entries[source%blockSources]
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
@@ -77,7 +82,11 @@ func (c Cache) copyRow(dst *Row, reader *Reader, selection catalog.Selection, fi
 	current.position = position
 	current.idleFlushCount = 0
 	c.recordGrowth(source, owner, current.estimateBytes()-previousBytes)
-	current.copyReadings(dst, selection.Fields, times)
+	if len(selection.Fields) == len(current.sortedFields) && current.isWithin(times) {
+		current.pinReadings(&reader.pinned)
+	} else {
+		current.copyReadings(&reader.result, selection.Fields, times)
+	}
 	return true, nil
 }
 

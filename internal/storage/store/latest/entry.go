@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unique"
 	"unsafe"
 
@@ -25,12 +26,13 @@ const (
 // KindAbsent marks a field without a value.
 const KindAbsent row.Kind = math.MaxUint8
 
-// readings holds the readings of some fields of a source in the order of their names, so that a query copies them as memory.
+// readings holds the readings of some fields of a source in the order of their names, so that a query uses them in place.
 // The timestamp of a value of KindAbsent is the least one. The last element of each array takes the values of the other fields.
 type readings struct {
 	slots      []uint32 // The index of each field's reading, and then the last index.
 	timestamps []int64
 	values     codec.Column
+	pinCount   *atomic.Int32 // The arrays must not change while it is positive.
 }
 
 // Row holds the latest reading of some fields of one source, as parallel arrays that ascend by field name.
@@ -42,25 +44,19 @@ type Row struct {
 	// NewerFields lists the fields that Cache.copyRow left at KindAbsent.
 	NewerFields []row.FieldIndex
 
-	// ownFields keeps the memory of Fields while that is an entry's list.
-	ownFields    []row.FieldIndex
-	sharesFields bool
+	// These are set if the row refers to the memory of an entry; see Pin.
+	contentID uint64
+	pinCount  *atomic.Int32
 }
 
-// Reset empties r and keeps its memory.
+// Reset empties r, which must not be IsPinned, and keeps its memory.
 func (r *Row) Reset() {
-	if r.sharesFields {
-		r.Fields, r.sharesFields = r.ownFields, false
-	}
 	r.Fields = r.Fields[:0]
 	r.Names = ""
 	r.Timestamps = r.Timestamps[:0]
 	r.Values.Reset()
 	r.NewerFields = r.NewerFields[:0]
 }
-
-// HasCachedNames reports whether the memory of Names is that of an entry of the cache.
-func (r *Row) HasCachedNames() bool { return r.sharesFields }
 
 // AddReading appends the reading of field.
 func (r *Row) AddReading(field row.FieldIndex, timestamp int64, value row.Value) {
@@ -76,6 +72,7 @@ type entry struct {
 	position, limit memtable.Position
 	floor           int64 // A retention entry raises it without changing position.
 	readings
+	contentID uint64 // That of a Pin, or 0 if the readings have had none since their last change.
 	// bounds contains the timestamp of every tracked field, if isBounded. No field is then absent.
 	bounds row.TimeRange
 	// subset lists the tracked fields in ascending order. If it is nil, those are all that the source had at position.
@@ -111,6 +108,9 @@ func (e *entry) applyNewRows(reader *Reader, source row.SourceID) bool {
 
 func (e *entry) applyRows(rows []row.Row) (isApplied, areDense bool) {
 	areDense = true
+	if len(rows) > 0 {
+		e.beginUpdate()
+	}
 	for _, encoded := range rows {
 		if len(e.values.Text) > maxOverwrittenTextBytes {
 			return false, false
@@ -152,12 +152,15 @@ func (r *readings) applyRow(encoded row.Row) (isDense bool) {
 // allocateReadings returns undefined readings of sortedFields, in one block of memory, which a query loads as a whole.
 func allocateReadings(sortedFields []row.FieldIndex, fieldCount int) readings {
 	length := len(sortedFields) + 1
-	words := make([]uint64, (readingBytes*length+indexBytes*(fieldCount+1)+7)/8)
-	rest := unsafe.Pointer(&words[2*length])
+	bitsStart := 1 + length
+	kindsStart := bitsStart + length
+	slotsStart := kindsStart + (length+7)/8
+	words := make([]uint64, slotsStart+(indexBytes*(fieldCount+1)+7)/8)
 	allocated := readings{
-		slots:      unsafe.Slice((*uint32)(rest), fieldCount+1),
-		timestamps: unsafe.Slice((*int64)(unsafe.Pointer(&words[0])), length),
-		values:     codec.Column{Bits: words[length : 2*length], Kinds: unsafe.Slice((*row.Kind)(unsafe.Add(rest, indexBytes*(fieldCount+1))), length)},
+		pinCount:   (*atomic.Int32)(unsafe.Pointer(&words[0])),
+		timestamps: unsafe.Slice((*int64)(unsafe.Pointer(&words[1])), length),
+		values:     codec.Column{Bits: words[bitsStart:kindsStart], Kinds: unsafe.Slice((*row.Kind)(unsafe.Pointer(&words[kindsStart])), length)},
+		slots:      unsafe.Slice((*uint32)(unsafe.Pointer(&words[slotsStart])), fieldCount+1),
 	}
 	for field := range allocated.slots {
 		allocated.slots[field] = uint32(len(sortedFields))
@@ -170,7 +173,7 @@ func allocateReadings(sortedFields []row.FieldIndex, fieldCount int) readings {
 
 // prefetchArrays requires the mutex.
 func (e *entry) prefetchArrays() {
-	prefetch.Bytes(unsafe.Pointer(unsafe.SliceData(e.timestamps)), min(readingBytes*len(e.timestamps)+indexBytes*len(e.slots), maxPrefetchedBytes))
+	prefetch.Bytes(unsafe.Pointer(e.pinCount), min(readingBytes*(len(e.timestamps)+1)+indexBytes*len(e.slots), maxPrefetchedBytes))
 }
 
 // tracksFields reports whether the entry needs only new rows to answer for fields, of a source that now has fieldCount.
@@ -218,6 +221,7 @@ func (e *entry) searchLayers(reader *Reader, selection catalog.Selection, fieldC
 		e.names = e.namesHandle.Value()
 		e.readings = allocateReadings(e.sortedFields, fieldCount)
 	}
+	e.beginUpdate()
 	search.storeCandidates(&e.readings)
 	e.subset, e.floor, e.isBounded = subset, reader.readingsFloor, false
 	return nil
@@ -225,15 +229,6 @@ func (e *entry) searchLayers(reader *Reader, selection catalog.Selection, fieldC
 
 // copyReadings fills the empty dst.
 func (e *entry) copyReadings(dst *Row, fields []row.FieldIndex, times row.TimeRange) {
-	if count := len(e.sortedFields); len(fields) == count && e.isWithin(times) {
-		dst.ownFields, dst.Fields, dst.sharesFields = dst.Fields, e.sortedFields, true
-		dst.Names = e.names
-		dst.Timestamps = append(dst.Timestamps, e.timestamps[:count]...)
-		dst.Values.Kinds = append(dst.Values.Kinds, e.values.Kinds[:count]...)
-		dst.Values.Bits = append(dst.Values.Bits, e.values.Bits[:count]...)
-		dst.Values.Text = append(dst.Values.Text, e.values.Text...)
-		return
-	}
 	for slot, field := range e.sortedFields {
 		if len(fields) < len(e.sortedFields) {
 			if _, isSelected := slices.BinarySearch(fields, field); !isSelected {

@@ -59,7 +59,12 @@ func (r *Reader) Prefetch(selections []catalog.Selection) {
 		if chains[index].next > chains[index].last {
 			prefetch.Bytes(unsafe.Pointer(view.Link(chains[index].next)), 1)
 		}
-		current.prefetchArrays()
+		isUnchanged := current.position == memtable.Position{First: view.Table.First, RowCount: chains[index].next}
+		if isUnchanged && len(selections[index].Fields) == len(current.sortedFields) { // The text of its readings may be cached.
+			prefetch.Bytes(unsafe.Pointer(current.pinCount), 1)
+		} else {
+			current.prefetchArrays()
+		}
 		current.mutex.Unlock()
 	}
 	for round, hasRows := 0, true; hasRows && round < maxPrefetchedRows; round++ {

@@ -87,11 +87,15 @@ type Reader struct {
 	readingsFloor int64
 	search        latestSearch
 	result        Row
+	pinned        Row // It replaces result if it IsPinned.
 	nameOrders    NameOrderCache
 	nameBuffer    []byte
 	lastOrder     nameOrder // The previous result of findNameOrder.
 	attachCount   uint64
 	smallOrders   *[smallOrderCount]smallOrder
+	// lastBlock, unless nil, is the block of the cache that copyRow used last.
+	lastBlock      *block
+	lastBlockIndex row.SourceID
 	// flushed is the result of loadFlushedRows, if hasLoadedFlushedRows.
 	flushed              *flushedRows
 	hasLoadedFlushedRows bool
@@ -105,7 +109,8 @@ func (r *Reader) Attach(base *layers.Reader, cache *Cache, nameOrders NameOrderC
 
 // Detach drops the references to the caches and to the memtables, and keeps the buffers.
 func (r *Reader) Detach() {
-	r.cache = nil
+	r.cache, r.lastBlock = nil, nil
+	r.pinned.unpin()
 	r.flushed, r.hasLoadedFlushedRows = nil, false
 	r.nameOrders = NameOrderCache{}
 	r.search.dropRows()
@@ -145,9 +150,13 @@ func (r *Reader) AdvanceCache(first topology.LogIndex) {
 func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*Row, error) {
 	result := &r.result
 	result.Reset()
+	r.pinned.unpin()
 	times.Min = max(times.Min, r.readingsFloor)
 	if len(selection.Fields) > 0 && r.cache != nil {
 		isServed, err := r.findLiveReadings(selection, times)
+		if r.pinned.IsPinned() {
+			result = &r.pinned
+		}
 		if isServed || err != nil {
 			return result, err
 		}
@@ -163,7 +172,7 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 	return result, nil
 }
 
-// findLiveReadings fills r.result from the newest rows or through the cache, if one of them suits the query.
+// findLiveReadings fills r.result or r.pinned from the newest rows or through the cache, if one of them suits the query.
 func (r *Reader) findLiveReadings(selection catalog.Selection, times row.TimeRange) (isServed bool, err error) {
 	if len(selection.Fields) < MinCachedFields && r.copyNewestRow(selection, times) {
 		return true, nil
@@ -179,7 +188,7 @@ func (r *Reader) findLiveReadings(selection catalog.Selection, times row.TimeRan
 			return isServed, nil
 		}
 	}
-	isServed, err = r.cache.copyRow(&r.result, r, selection, fieldCount, times)
+	isServed, err = r.cache.copyRow(r, selection, fieldCount, times)
 	if !isServed || err != nil {
 		return false, err
 	}
