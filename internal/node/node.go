@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/cluster/membership"
 	"github.com/juniper-grid/sensorlog/internal/cluster/metadata"
+	"github.com/juniper-grid/sensorlog/internal/cluster/readiness"
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/security"
@@ -102,9 +104,10 @@ type Node struct {
 	witness     *wal.FileWitness
 	closers     []io.Closer
 	isStarted   atomic.Bool
-	lastProbe   atomic.Pointer[leaderProbe]
+	prober      *readiness.Prober
 
-	directoryServer *directory.Server
+	directoryServer   *directory.Server
+	isFoundingProcess bool
 }
 
 // Open locks the data directory, checks its identity, and listens on the peer address.
@@ -209,6 +212,10 @@ func (n *Node) Start(ctx context.Context) error {
 		return err
 	}
 	config, clusterMap, id := n.config, n.Agent.Map(), n.Agent.NodeID()
+	n.isFoundingProcess = n.Agent.Member.IsFoundingProcess()
+	if n.isFoundingProcess {
+		n.Tokens.TrustFoundingDisk()
+	}
 	var err error
 	n.witness, err = openWitness(config.WitnessDirectory, clusterMap.ClusterID, id)
 	if err != nil {
@@ -227,7 +234,7 @@ func (n *Node) Start(ctx context.Context) error {
 		ReadPlacement: n.Agent.Syncer.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
 		Node: id, Disk: n.disk, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness, DiskSeconds: n.diskSeconds,
 		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.Member.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm, PendingShards: clusterMap.ListPendingShards(),
-		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id), HasCompleteOmissions: clusterMap.HasCompleteOmissions,
+		IsFoundingProcess: n.isFoundingProcess, Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id), HasCompleteOmissions: clusterMap.HasCompleteOmissions,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, ScaleDown: config.ScaleDown, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,
 		Memory: config.Memory, Queue: queue, Logger: config.Logger, Registerer: n.Registry,
@@ -236,6 +243,7 @@ func (n *Node) Start(ctx context.Context) error {
 		return err
 	}
 	n.Agent.Attach(n.Engine)
+	n.startProber()
 	findShardNodes := func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) }
 	listNodeIDs := func() []topology.NodeID { return n.Agent.Map().ListNodeIDs() }
 	n.Router, n.directoryServer = directory.Start(directory.Config{
@@ -287,13 +295,23 @@ func (n *Node) Start(ctx context.Context) error {
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go n.clock.Run(ctx, n.Agent.Map().ScaleInterval(time.Second, 10*time.Millisecond))
+	go n.runClock(ctx)
 	go n.Retention.Run(ctx)
 	go n.Tiering.Run(ctx)
 	go n.forecast.Run(ctx, n.disk)
 	go n.Tokens.Run(ctx)
 	go n.directoryServer.Run(ctx)
 	return n.Agent.Run(ctx)
+}
+
+// runClock spreads the first readings of a large cluster's founders. They would otherwise all reach the metadata group during its first election.
+func (n *Node) runClock(ctx context.Context) {
+	const unspreadNodeCount, delayPerNode = 48, 3 * time.Millisecond
+	clusterMap := n.Agent.Map()
+	if count := len(clusterMap.Nodes); n.isFoundingProcess && count > unspreadNodeCount {
+		rpc.Sleep(ctx, rand.N(delayPerNode*time.Duration(count)))
+	}
+	n.clock.Run(ctx, clusterMap.ScaleInterval(time.Second, 10*time.Millisecond))
 }
 
 // Stop hands over the node's leaderships and closes its replicas.

@@ -4,27 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/readiness"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
-
-const (
-	leaderProbeTimeout = 800 * time.Millisecond
-	// Probing every shard contacts every node. Each node beyond smallClusterSize
-	// extends the validity of a probe by probeValidityPerNode, so that polling all
-	// nodes costs each of them a constant rate of messages.
-	smallClusterSize     = 16
-	probeValidityPerNode = 50 * time.Millisecond
-)
-
-// leaderProbe is the immutable result of asking the shards' leaders to answer.
-type leaderProbe struct {
-	// Until expiry, only unconfirmedShards are probed again.
-	expiry            time.Time
-	unconfirmedShards []topology.ShardID
-}
 
 // CheckReady returns nil if the node can route a write to a leader of every shard
 // and none of its replicas is recovering, and otherwise the reason. The node must be started.
@@ -34,6 +18,7 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	}
 	statuses := n.Engine.Status()
 	pendingShards := n.Agent.Map().ListPendingShards() // This map has the shard of every new replica in statuses.
+	var suspects []topology.ShardID
 	for _, status := range statuses {
 		if _, isPending := slices.BinarySearch(pendingShards, status.Shard); isPending {
 			continue
@@ -44,25 +29,21 @@ func (n *Node) CheckReady(ctx context.Context) error {
 		if status.IsRecovering {
 			return fmt.Errorf("the replica of shard %s is recovering; see sensorlog status", clustermap.FormatShard(status.Shard))
 		}
-	}
-	probe := n.lastProbe.Load()
-	if clusterMap, now := n.Agent.Map(), time.Now(); probe == nil || !now.Before(probe.expiry) {
-		probe = &leaderProbe{expiry: now.Add(probeValidityPerNode * time.Duration(len(clusterMap.Nodes)-smallClusterSize))}
-		for shard := range topology.ShardID(clusterMap.CountActiveShards()) {
-			probe.unconfirmedShards = append(probe.unconfirmedShards, shard)
+		if status.Leader == 0 && status.Shard != topology.MetadataShard { // The first sign that the node is cut off.
+			suspects = append(suspects, status.Shard)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
-	defer cancel()
-	result := &leaderProbe{expiry: probe.expiry}
-	for index, leader := range n.Engine.FindLeaders(ctx, probe.unconfirmedShards, true) {
-		if leader == 0 {
-			result.unconfirmedShards = append(result.unconfirmedShards, probe.unconfirmedShards[index])
-		}
-	}
-	n.lastProbe.Store(result)
-	if count := len(result.unconfirmedShards); count > 0 {
-		return fmt.Errorf("%d shards have no reachable leader, among them shard %d", count, result.unconfirmedShards[0])
+	if err := n.prober.CheckLeaders(ctx, append(suspects, n.Engine.LoadStalls().Shards...)); err != nil {
+		return err
 	}
 	return n.Tokens.Confirm(ctx)
+}
+
+func (n *Node) startProber() {
+	n.prober = readiness.NewProber(readiness.Config{
+		Endpoint: n.Agent.Local.Endpoint, LoadMap: n.Agent.Map,
+		ConfirmLeaders: func(ctx context.Context, shards []topology.ShardID) []topology.NodeID {
+			return n.Engine.FindLeaders(ctx, shards, true)
+		},
+	})
 }

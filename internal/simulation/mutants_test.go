@@ -21,6 +21,9 @@ var mutants = []mutant{
 	{"recovery needs no placement", "simulation.TestFormerVotersOnOldDisksElectNoLeader", false, []substitution{
 		{"replication/consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"},
 	}},
+	{"any empty disk founds without the placement", "simulation.TestFormerVotersOnDisksFromBeforeTheFoundingElectNoLeader", false, []substitution{
+		{"replication/replica/open.go", "if h.options.IsFoundingProcess {", "if true {"},
+	}},
 	{"repeated poll forgets a reported commit", "replication/consensus.TestRepeatedPollKeepsTheReportedCommit", false, []substitution{
 		{"replication/consensus/recovery.go", "floor := state.reportedCommit", "floor := Position{}"},
 		{"replication/consensus/recovery.go", "state.phase == phaseCatchUp && floor.IsOlderThan(state.floor)", "false"}, // It would await the placement too.

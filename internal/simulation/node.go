@@ -48,6 +48,8 @@ type node struct {
 	// caches are those of the latest process.
 	caches []sourceCache
 
+	// hasStarted means that a process has run on the node, or has tried to.
+	hasStarted bool
 	// hasLostData means that the disk was replaced or corrupted at some time.
 	hasLostData bool
 	// hasHadStaleWitness means that a peer may have recorded the lineage of an abandoned copy of the disk.
@@ -82,6 +84,7 @@ func (n *node) start() {
 	p := newProcess(n)
 	n.disk.SetHook(p.checkDiskOperation)
 	options := n.drawOptions(p)
+	options.IsFoundingProcess, n.hasStarted = s.hasFoundingProcesses && !n.hasStarted && !n.hasLostData, true
 	p.shared = options.Shared
 	p.refreshTiering()
 	host, err := replica.OpenHost(options, p)

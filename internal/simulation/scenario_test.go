@@ -25,7 +25,11 @@ func runScenario(t *testing.T, script func(*scenario)) {
 
 func runScenarioOnNodes(t *testing.T, nodeCount int, script func(*scenario)) {
 	t.Helper()
-	s := newSimulation(1, nil)
+	runScenarioIn(t, newSimulation(1, nil), nodeCount, script)
+}
+
+func runScenarioIn(t *testing.T, s *simulation, nodeCount int, script func(*scenario)) {
+	t.Helper()
 	if *traceSeed != 0 {
 		s.trace = os.Stdout
 	}

@@ -39,6 +39,9 @@ type violation string
 
 // simulation is the state of one run.
 type simulation struct {
+	// hasFoundingProcesses makes each node's first process a founding one. Otherwise the nodes have restarted since the formation poll.
+	hasFoundingProcesses bool
+
 	random   *rand.Rand
 	now      time.Duration
 	events   eventQueue

@@ -8,6 +8,7 @@ package clock
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,8 +21,10 @@ import (
 const (
 	// Tolerance is the greatest difference from the cluster's time at which a node uses its own clock.
 	Tolerance = time.Minute
-	// refreshInterval applies while the node's clock agrees with both bounds.
-	refreshInterval = time.Minute
+	// refreshInterval applies while the node's clock agrees with both bounds. In a large cluster, whose retry interval
+	// is long, retriesPerRefresh of those apply instead. That bounds the calls that a node of the metadata group receives.
+	refreshInterval   = time.Minute
+	retriesPerRefresh = 30
 	// maxReadingError covers the latency of a Reader, and the whole seconds of release 0.6.0.
 	maxReadingError = time.Second + readTimeout
 )
@@ -132,8 +135,13 @@ func (c *Clock) GetSkew() time.Duration {
 func (c *Clock) Run(ctx context.Context, retryInterval time.Duration) {
 	ticker := time.NewTicker(retryInterval)
 	defer ticker.Stop()
+	interval := max(refreshInterval, retriesPerRefresh*retryInterval)
+	maxAge := interval - rand.N(interval) // Nodes that start together must not refresh together.
 	for {
-		if c.needsRefresh() {
+		if c.needsRefresh(maxAge) {
+			if c.sample.Load() != nil {
+				maxAge = interval
+			}
 			_ = c.refreshSample(ctx) // The previous bounds stay, and the status shows the unreachable nodes.
 		}
 		select {
@@ -144,9 +152,9 @@ func (c *Clock) Run(ctx context.Context, retryInterval time.Duration) {
 	}
 }
 
-func (c *Clock) needsRefresh() bool {
+func (c *Clock) needsRefresh(maxAge time.Duration) bool {
 	current, local := c.sample.Load(), time.Now()
-	if current == nil || current.hasStepped(local) || local.Sub(current.localTime) >= refreshInterval {
+	if current == nil || current.hasStepped(local) || local.Sub(current.localTime) >= maxAge {
 		return true
 	}
 	earliest, latest := current.computeBounds(local)

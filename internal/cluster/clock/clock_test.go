@@ -111,3 +111,20 @@ func TestCorrectedTimeFollowsTheReadingWithTheLeastLatency(t *testing.T) {
 		}
 	})
 }
+
+func TestRefreshRateOfALargeClusterIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, readCount := newTestClock(offsets{1: 0, 2: 0, 3: 0}), 0
+		listNodes := c.config.ListNodes
+		c.config.ListNodes = func() []topology.NodeID {
+			readCount++
+			return listNodes()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour+time.Second)
+		defer cancel()
+		c.Run(ctx, 10*time.Second)
+		if readCount != 13 {
+			t.Errorf("the clocks were read %d times in an hour, expected 13", readCount)
+		}
+	})
+}

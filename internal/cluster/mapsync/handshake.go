@@ -18,6 +18,8 @@ var HandshakeProcedure = rpc.Procedure[HandshakeRequest, HandshakeReply]{Path: "
 type HandshakeRequest struct {
 	// IsPoll marks the coordinator's question whether the callee is a member.
 	IsPoll bool `json:"is_poll,omitempty"`
+	// SeedIndex, in such a poll, is the callee's index in the sorted seeds. It needs no format version, since a callee may ignore it.
+	SeedIndex int `json:"seed_index,omitempty"`
 	// ExpectsMap asks for the callee's map if it is newer than MapVersion.
 	ExpectsMap bool `json:"expects_map,omitempty"`
 	// The remaining fields describe a caller that is a member.

@@ -11,3 +11,5 @@ func (m *Member) JoinThrough(ctx context.Context, address string) (mapsync.Hands
 }
 
 func (m *Member) CheckStoredIdentity(ctx context.Context) error { return m.checkStoredIdentity(ctx) }
+
+func (m *Member) JoinThroughParent(ctx context.Context) error { return m.joinThroughParent(ctx) }

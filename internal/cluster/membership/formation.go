@@ -47,6 +47,9 @@ func (f *formation) attempt(ctx context.Context) error {
 			if err == nil || rpc.IsRefusal(err) || len(seeds) == 1 {
 				return err
 			}
+			if reply.Nonce != "" && reply.ClusterID == "" && m.findParentSeed() != "" {
+				return err // The coordinator polls all seeds. Calls of random ones would connect all pairs of waiting founders.
+			}
 			// The first seed may be down or empty while the others are members.
 			reply, otherErr := m.joinThrough(ctx, seeds[1+mathrand.N(len(seeds)-1)])
 			if reply.ClusterID != "" {
@@ -56,6 +59,16 @@ func (f *formation) attempt(ctx context.Context) error {
 		}
 	}
 	return f.coordinate(ctx)
+}
+
+// countUnansweredSeeds returns the number of seeds that the coordinator's next attempt waits for, and zero on other nodes.
+func (f *formation) countUnansweredSeeds() (count int) {
+	for _, answer := range f.answers {
+		if f.isCoordinator && answer == nil {
+			count++
+		}
+	}
+	return count
 }
 
 func (f *formation) coordinate(ctx context.Context) error {
@@ -106,7 +119,8 @@ func (f *formation) poll(ctx context.Context, answers []*mapsync.HandshakeReply)
 		if answers[index] != nil {
 			return
 		}
-		reply, err := mapsync.HandshakeProcedure.CallAddress(ctx, m.local.Endpoint, seed, 3*rpc.CallTimeout, mapsync.HandshakeRequest{IsPoll: true})
+		request := mapsync.HandshakeRequest{IsPoll: true, SeedIndex: index}
+		reply, err := mapsync.HandshakeProcedure.CallAddress(ctx, m.local.Endpoint, seed, 3*rpc.CallTimeout, request)
 		switch {
 		case err != nil:
 			failures[index] = fmt.Errorf("seed %s: %w", seed, err)
@@ -210,6 +224,10 @@ func (m *Member) AnswerAsNonMember(request mapsync.HandshakeRequest, reply *maps
 	if request.IsPoll {
 		m.pollCount++
 	}
+	if request.IsPoll && request.SeedIndex > 0 && request.SeedIndex < len(m.local.Seeds) {
+		m.seedIndex = request.SeedIndex
+		rpc.Notify(m.polled)
+	}
 	reply.SeedsHash = m.local.HashSeeds()
 	// A restore is meant to replace the earlier cluster.
 	if request.ClusterID != "" && !request.IsStale && request.SeedsHash == reply.SeedsHash && m.config.Origin.Backup == "" {
@@ -237,6 +255,7 @@ func (m *Member) loadDiskID() error {
 	if errors.Is(err, fs.ErrNotExist) && m.cache.Map() == nil {
 		id = []byte(rand.Text()[:diskIDLength])
 		err = vfs.WriteFileAtomically(m.local.FS, path, id)
+		m.hasCreatedDiskID = true
 	}
 	if err != nil && m.cache.Map() == nil { // A member without the ID only cannot found a group.
 		return fmt.Errorf("data directory %s: %w", m.local.Directory, err)
@@ -251,3 +270,7 @@ func (m *Member) IsFoundingDisk() bool {
 	expected := m.cache.Map().Node(m.local.NodeID()).FounderDiskID
 	return expected != "" && expected == m.local.Self.FounderDiskID
 }
+
+// IsFoundingProcess reports whether this process has run since before the cluster's creation: the map has the disk ID that it drew.
+// So its data directory is no old copy, and has nothing to confirm.
+func (m *Member) IsFoundingProcess() bool { return m.hasCreatedDiskID && m.IsFoundingDisk() }

@@ -235,3 +235,50 @@ func TestEmptiedSeedsDoNotAwaitTheirFormerAddresses(t *testing.T) {
 		t.Errorf("the seeds are in cluster %s, expected a new one", actual)
 	}
 }
+
+func TestOnlyAProcessFromBeforeTheCreationIsFounding(t *testing.T) {
+	machines := metadatatest.NewMachines(t, 3)
+	machines[1].Open() // Its first process draws the disk ID.
+	metadatatest.StartAll(machines)
+	metadatatest.RequireOneCluster(t, machines)
+	machines[2].Wipe()
+	machines[2].Start()
+	if err := <-machines[2].Result; err != nil {
+		t.Fatal(err)
+	}
+	for index, expected := range []bool{true, false, false} {
+		if actual := machines[index].Agent.Member.IsFoundingProcess(); actual != expected {
+			t.Errorf("n%d is a founding process: %t, expected %t", index+1, actual, expected)
+		}
+	}
+	machines[0].Open()
+	if machines[0].Agent.Member.IsFoundingProcess() {
+		t.Error("n1 is a founding process after a restart")
+	}
+}
+
+func TestFirstMapSpreadsThroughTheSeedTree(t *testing.T) {
+	machines := metadatatest.NewMachines(t, 40)
+	for _, machine := range machines[1:] {
+		machine.Open()
+	}
+	machines[0].Start()
+	metadatatest.RequireOneCluster(t, machines[:1])
+	for index, machine := range machines[1:] { // Each parent precedes its children.
+		if index == 16 {
+			machines[0].Stop()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		err := machine.Agent.Member.JoinThroughParent(ctx)
+		cancel()
+		if err != nil || machine.Agent.Map() == nil {
+			t.Fatalf("%s has no map from its parent: %v", machine.Config.Self.Name, err)
+		}
+	}
+}
+
+func TestFoundersWithParentsFormOneCluster(t *testing.T) {
+	machines := metadatatest.NewMachines(t, 40)
+	metadatatest.StartAll(machines)
+	metadatatest.RequireOneCluster(t, machines)
+}

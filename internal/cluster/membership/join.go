@@ -55,6 +55,9 @@ func (m *Member) joinThrough(ctx context.Context, address string) (mapsync.Hands
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.cache.Map() != nil { // A concurrent call has succeeded.
+		return reply, nil
+	}
 	if m.pollCount != pollCount {
 		return reply, fmt.Errorf("the map from %s was requested before a formation poll", address)
 	}

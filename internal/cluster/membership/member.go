@@ -28,8 +28,12 @@ const (
 // DefaultCreationDelay is the value of Config.CreationDelay in a server.
 const DefaultCreationDelay = time.Second
 
-// minFormationInterval is the least mean time between two attempts to get an identity.
-const minFormationInterval = 50 * time.Millisecond
+// The mean time between two attempts to get an identity is at least minFormationInterval.
+// It grows with the seed count, because every founder calls the first seed.
+const (
+	minFormationInterval     = 50 * time.Millisecond
+	formationIntervalPerSeed = 3 * time.Millisecond
+)
 
 // Config holds the settings with which a node creates a cluster, or which it expects of an existing one.
 type Config struct {
@@ -65,11 +69,17 @@ type Member struct {
 	updates *mapupdate.Client
 	// waitReason says what Bootstrap waits for.
 	waitReason atomic.Pointer[string]
+	// hasCreatedDiskID means that this process has drawn the data directory's ID.
+	hasCreatedDiskID bool
+	// polled wakes joinThroughParent.
+	polled chan struct{}
 
 	// mutex guards the fields below, and orders the answers to formation polls with the adoption of an identity.
 	mutex sync.Mutex
 	// pollCount is the number of formation polls answered with "not a member".
 	pollCount uint64
+	// seedIndex is this node's index in the seeds, or zero until the coordinator has polled it.
+	seedIndex int
 	// memberAddress is the value of mapsync.HandshakeReply.MemberAddress.
 	memberAddress string
 	// awaited lists the members of this node's former cluster that must answer before a new one is created.
@@ -78,7 +88,7 @@ type Member struct {
 
 // Open loads the data directory's identity into cache, if it has one, and serves the joins of other nodes.
 func Open(config Config, local *localnode.Process, cache *mapsync.Cache, syncer *mapsync.Syncer, updates *mapupdate.Client) (*Member, error) {
-	m := &Member{config: config, local: local, cache: cache, syncer: syncer, updates: updates}
+	m := &Member{config: config, local: local, cache: cache, syncer: syncer, updates: updates, polled: make(chan struct{}, 1)}
 	if err := cache.Load(m.checkSettings); err != nil {
 		return nil, err
 	}
@@ -99,17 +109,29 @@ func (m *Member) Bootstrap(ctx context.Context) error {
 	if m.cache.Map() != nil {
 		return m.checkStoredIdentity(ctx)
 	}
-	pollCtx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
 	defer cancel()
-	go m.pollFormerMembers(pollCtx)
+	go m.pollFormerMembers(ctx)
+	results := make(chan error, 2)
+	goroutines.Go(func() { results <- m.formOrJoin(ctx) })
+	goroutines.Go(func() { results <- m.joinThroughParent(ctx) })
+	return <-results
+}
+
+// formOrJoin repeats formation.attempt until the node has an identity, or is refused.
+func (m *Member) formOrJoin(ctx context.Context) error {
 	f := &formation{member: m, answers: make([]*mapsync.HandshakeReply, len(m.local.Seeds))}
-	// The interval grows with the seed count, because every founder calls the first seed.
-	interval := minFormationInterval + 3*time.Millisecond*time.Duration(len(m.local.Seeds))
+	interval := minFormationInterval + formationIntervalPerSeed*time.Duration(len(m.local.Seeds))
 	var nextLogTime time.Time
 	for {
 		err := f.attempt(ctx)
 		if err == nil || rpc.IsRefusal(err) {
 			return err
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
 		reason := "waiting to form or join a cluster: " + err.Error()
 		m.SetWaitReason(reason)
@@ -117,7 +139,11 @@ func (m *Member) Bootstrap(ctx context.Context) error {
 			m.local.Logger.Info(reason)
 			nextLogTime = time.Now().Add(10 * time.Second)
 		}
-		isRunning := rpc.Sleep(ctx, interval/2+mathrand.N(interval))
+		meanDelay := interval
+		if count := f.countUnansweredSeeds(); count > 0 {
+			meanDelay = minFormationInterval + formationIntervalPerSeed*time.Duration(count)
+		}
+		isRunning := rpc.Sleep(ctx, meanDelay/2+mathrand.N(meanDelay))
 		if !isRunning {
 			return ctx.Err()
 		}
@@ -167,6 +193,9 @@ func (m *Member) Adopt(clusterMap *clustermap.Map) error {
 }
 
 func (m *Member) adoptLocked(clusterMap *clustermap.Map) error {
+	if current := m.cache.Map(); current != nil {
+		return rpc.Refusef("this node is already a member of cluster %s", current.ClusterID)
+	}
 	node := clusterMap.FindNode(m.local.Self.Name)
 	if node == nil {
 		return fmt.Errorf("no seed answered as node %q", m.local.Self.Name)

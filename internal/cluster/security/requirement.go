@@ -24,6 +24,9 @@ func (s *TokenStore) IsConfirmed() bool {
 	return s.IsRequired() || s.hasCurrentDisk.Load() && !s.isAnnounced.Load()
 }
 
+// TrustFoundingDisk spares the confirmation in a process that has run since before the cluster's creation. Its disk is no old copy.
+func (s *TokenStore) TrustFoundingDisk() { s.hasCurrentDisk.Store(true) }
+
 // Confirm returns nil once a false result of IsRequired means that no first token was created before the call.
 func (s *TokenStore) Confirm(ctx context.Context) error {
 	if s.IsConfirmed() {
@@ -43,7 +46,7 @@ func (s *TokenStore) Run(ctx context.Context) {
 			}
 		}()
 	}
-	for ctx.Err() == nil && s.confirmation.await(ctx) != nil {
+	for ctx.Err() == nil && !s.hasCurrentDisk.Load() && s.confirmation.await(ctx) != nil {
 	}
 }
 

@@ -39,7 +39,8 @@ type testCluster struct {
 	nodes    map[topology.ReplicaID]*testNode
 	inFlight []Message
 	// placement answers each RequestPlacement. An empty one adds no evidence, so the other rules stand alone.
-	placement Placement
+	placement              Placement
+	isPlacementUnavailable bool
 	// isHeld, if set, keeps further messages in flight.
 	isHeld func(*Message) bool
 	// delivered lists every message that has arrived, so that a script can repeat one.
@@ -112,7 +113,7 @@ func (c *testCluster) step(id topology.ReplicaID) {
 		if applied != nil {
 			continue
 		}
-		if request, ok := n.RequestPlacement(); ok && len(n.AwaitedPeers()) == 0 {
+		if request, ok := n.RequestPlacement(); ok && len(n.AwaitedPeers()) == 0 && !c.isPlacementUnavailable {
 			n.ConfirmPlacement(request, c.placement)
 		}
 		if n.isSyncHeld || !n.HasWrite() {

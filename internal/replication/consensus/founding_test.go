@@ -78,3 +78,58 @@ func TestSurvivorOutranksThePlacementOfTheEarlierEpoch(t *testing.T) {
 		c.requireProgress(survivor)
 	}
 }
+
+// runFoundingPolls lets ids exchange messages while the cluster map cannot be read, and returns those that await it.
+func (c *testCluster) runFoundingPolls(ids ...topology.ReplicaID) (awaiting []topology.ReplicaID) {
+	c.isPlacementUnavailable = true
+	c.tick(3*electionTicks, ids...)
+	for _, id := range ids {
+		if _, isRequested := c.nodes[id].RequestPlacement(); isRequested {
+			awaiting = append(awaiting, id)
+		}
+	}
+	return awaiting
+}
+
+func TestOnlyFoundingProcessesNeedNoPlacement(t *testing.T) {
+	for name, test := range map[string]struct {
+		founding, rebooted []topology.ReplicaID
+		expectedAwaiting   int
+	}{
+		"all":                  {founding: []topology.ReplicaID{A, B, C}},
+		"a majority":           {founding: []topology.ReplicaID{A, B}},
+		"a minority":           {founding: []topology.ReplicaID{A}, expectedAwaiting: 2},
+		"none":                 {expectedAwaiting: 3},
+		"a majority restarted": {founding: []topology.ReplicaID{A, B, C}, rebooted: []topology.ReplicaID{B, C}, expectedAwaiting: 2},
+	} {
+		c := newCluster(t)
+		c.config.Machine = 1 // An empty disk then starts with a pre-poll, as in a server.
+		c.forgetHistory()
+		clear(c.leaders)
+		for _, id := range []topology.ReplicaID{A, B, C} {
+			c.wipe(id)
+		}
+		for _, id := range test.founding {
+			c.nodes[id].MarkFounding()
+		}
+		for _, id := range test.rebooted {
+			c.wipe(id)
+		}
+		awaiting := c.runFoundingPolls(A, B, C)
+		if hasLeader := len(c.leaders) > 0; len(awaiting) != test.expectedAwaiting || hasLeader != (test.expectedAwaiting == 0) {
+			t.Errorf("%s: %v await the placement, expected %d replicas; a leader was elected: %t", name, awaiting, test.expectedAwaiting, hasLeader)
+		}
+	}
+}
+
+// Another process has run as A meanwhile, so the group may have moved.
+func TestFoundingProcessNeedsThePlacementAfterAnElection(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, B, C)
+	c.reboot(B, C)
+	c.wipe(A)
+	c.nodes[A].MarkFounding()
+	if awaiting := c.runFoundingPolls(A, B, C); len(awaiting) != 3 {
+		t.Errorf("%v await the placement, expected all", awaiting)
+	}
+}

@@ -69,6 +69,17 @@ func (r *Replica) ConfirmPlacement(request PlacementRequest, placement Placement
 	}
 }
 
+// MarkFounding states that the process which has just created this replica took part in creating the cluster, and has run since.
+// Its disk is then no old copy, so the poll that precedes the group's first election needs no Placement. A restart ends that knowledge.
+//
+// Only a majority of such replicas recovers without a Placement. None of those has voted, so the membership has never changed.
+func (r *Replica) MarkFounding() {
+	if r.recovery != nil {
+		r.recovery.isFounding = true
+		r.evaluateReports()
+	}
+}
+
 // HandleMisaddressed notes that sender has addressed another replica of the group on this node, which may be this one's successor.
 func (r *Replica) HandleMisaddressed(sender topology.ReplicaID) {
 	r.isContested = true
@@ -83,6 +94,9 @@ func (r *Replica) awaitsPlacement() bool {
 // needsPlacement is false if a majority of the voters of each reported membership report from trusted disks: one of those holds any later one.
 func (r *Replica) needsPlacement() bool {
 	if !r.IsPolling() || r.recovery.placement == placementConfirmed || r.recovery.vouch != notVouched || r.awaitsOnlyShutdownTokenHolder() {
+		return false
+	}
+	if r.recovery.isFounding && !slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.term > 0 }) {
 		return false
 	}
 	return slices.ContainsFunc(r.listReportedMemberships(), func(membership Membership) bool {

@@ -40,7 +40,9 @@ type recovery struct {
 	// placed are the replicas of the latest Placement.
 	placed    []topology.ReplicaID
 	placement placementState
-	vouch     vouchState
+	// isFounding means that the replica has never run before this recovery, on any disk; see MarkFounding.
+	isFounding bool
+	vouch      vouchState
 	// confirmingPeer is the holder that has confirmed this replica's token, or zero.
 	confirmingPeer topology.ReplicaID
 }

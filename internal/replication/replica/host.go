@@ -49,6 +49,8 @@ type HostOptions struct {
 	IsFoundingOver bool
 	PendingShards  []topology.ShardID
 	RestoredTerm   topology.Term // See consensus.Config.
+	// IsFoundingProcess means that the node has run since before the cluster's creation; see consensus.Replica.MarkFounding.
+	IsFoundingProcess bool
 
 	CatchUp CatchUp
 	// EntryRetentionBytes limits the entries that CatchUpEntries keeps for lagging followers.

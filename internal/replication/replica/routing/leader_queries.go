@@ -70,6 +70,7 @@ func (r *Router) tickLeaderQueries() {
 	queries.answerDelayTicks -= queries.answerDelayTicks / answerDelayFadeTicks
 	queries.spentFrames = max(0, queries.spentFrames-queryFramesPerTick/max(1, queries.answerDelayTicks))
 	r.sendQueuedQueries()
+	r.sendFreeQueries()
 }
 
 // recordAnswerDelay notes that the known leader of cached has confirmed its term.
@@ -81,32 +82,53 @@ func (r *Router) recordAnswerDelay(cached *route) {
 
 func (r *Router) sendQueuedQueries() {
 	queries := &r.queries
-	outbox := r.options.Outbox
 	for purpose := range queryPurposeCount {
 		for waiting := &queries.waiting[purpose]; len(*waiting) > 0 && queries.spentFrames < queryBurstFrames; *waiting = (*waiting)[1:] {
-			query := (*waiting)[0]
-			cached := r.findRoute(query.shard)
-			cached.isQueryQueued[purpose] = false
-			if cached.confirmation == query.confirmation && r.now >= cached.nextQueryTick {
-				frameCount := outbox.QueuedCount()
-				r.sendQuery(query, cached)
-				queries.spentFrames += float64(outbox.QueuedCount() - frameCount)
-			}
+			r.sendDequeuedQuery((*waiting)[0], purpose)
 		}
 	}
+}
+
+// sendFreeQueries sends the waiting queries whose likely leader has a frame already. Otherwise each shard of a node would start its own.
+func (r *Router) sendFreeQueries() {
+	for purpose := range queryPurposeCount {
+		r.queries.waiting[purpose] = slices.DeleteFunc(r.queries.waiting[purpose], func(query queuedQuery) bool {
+			cached := r.findRoute(query.shard)
+			isFree := r.asksOnlyLeader(query, cached) && r.options.Outbox.HasFrame(cmp.Or(cached.Leader, r.placement[query.shard][0]))
+			if isFree {
+				r.sendDequeuedQuery(query, purpose)
+			}
+			return isFree
+		})
+	}
+}
+
+func (r *Router) sendDequeuedQuery(query queuedQuery, purpose queryPurpose) {
+	cached := r.findRoute(query.shard)
+	cached.isQueryQueued[purpose] = false
+	if cached.confirmation == query.confirmation && r.now >= cached.nextQueryTick {
+		frameCount := r.options.Outbox.QueuedCount()
+		r.sendQuery(query, cached)
+		r.queries.spentFrames += float64(r.options.Outbox.QueuedCount() - frameCount)
+	}
+}
+
+// asksOnlyLeader is false on a node with a replica. Those nodes exchange heartbeats, whose frames a query can share.
+func (r *Router) asksOnlyLeader(query queuedQuery, cached *route) bool {
+	_, hasReplica := r.options.FindLocalReplica(query.shard)
+	return !cached.isQueryUnanswered && query.isAnswerRequired && !hasReplica && len(r.placement[query.shard]) > 0
 }
 
 // sendQuery asks only the most likely leader if that can suffice, and otherwise each replica and the last known leader.
 func (r *Router) sendQuery(query queuedQuery, cached *route) {
 	nodes := r.placement[query.shard]
-	_, hasReplica := r.options.FindLocalReplica(query.shard) // Those nodes exchange heartbeats, whose frames a query can share.
-	isFirst := !cached.isQueryUnanswered
-	if isFirst {
+	asksOnlyLeader := r.asksOnlyLeader(query, cached)
+	if !cached.isQueryUnanswered {
 		cached.isQueryUnanswered = true
 		cached.firstQueryTick = r.now
 	}
 	minIntervalTicks := uint64(2 * r.queries.answerDelayTicks)
-	if isFirst && query.isAnswerRequired && !hasReplica && len(nodes) > 0 {
+	if asksOnlyLeader {
 		cached.nextQueryTick = r.now + max(retryTicks, minIntervalTicks)
 		r.options.Outbox.AddLeaderQuery(cmp.Or(cached.Leader, nodes[0]), query.shard)
 		return

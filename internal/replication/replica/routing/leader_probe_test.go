@@ -6,10 +6,9 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
-// checkLeaderProbe asks for all leaders as Node.CheckReady does. They are on 59 peers, which answer within the tick.
+// checkLeaderProbe asks for all leaders as a direct readiness probe does. They are on 59 peers, which answer within the tick.
 func checkLeaderProbe(shardCount int) error {
 	const peerCount, probeTicks = 59, 32 // The probe's timeout is 800 ms.
 	outbox := frame.NewOutbox(frame.OutboxOptions{Node: 1, Send: func(topology.NodeID, []byte) bool { return true }})
@@ -49,10 +48,11 @@ func checkLeaderProbe(shardCount int) error {
 	return nil
 }
 
-// With more peers than queryBurstFrames, each query after the burst starts a frame of its own.
-func TestKnownIssueReadinessProbeMissesLeadersOfALargeCluster(t *testing.T) {
-	if err := checkLeaderProbe(120); err != nil {
-		t.Fatal(err)
+// With more peers than queryBurstFrames, the queries after the burst must still share frames.
+func TestLeaderQueriesForOneNodeShareAFrame(t *testing.T) {
+	for _, shardCount := range []int{120, 1000} {
+		if err := checkLeaderProbe(shardCount); err != nil {
+			t.Error(err)
+		}
 	}
-	knownissue.ExpectFailure(t, checkLeaderProbe(1000))
 }
