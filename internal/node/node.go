@@ -276,6 +276,7 @@ func (n *Node) Start(ctx context.Context) error {
 		},
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(),
 	})
+	n.Queries.AttachWatcher(n.Engine, n.transport)
 	n.Retention = retention.NewService(retention.Config{
 		Cluster: n.Agent.Records(), Engine: n.Engine, Queries: n.Queries, Shards: n.Router, ReadClock: n.readClock, Logger: config.Logger,
 		Format: n.Agent.Format(), ReadUptime: wal.ReadUptime, FS: n.disk.FS(), ClockPath: filepath.Join(config.DataDirectory, "retention-clock"),

@@ -25,6 +25,7 @@ import (
 
 const (
 	// A subscriber that has caught up starts a round every activeRoundInterval, or every idleRoundInterval once it has had no event for idleDelay.
+	// After a round that has found nothing, it waits for a change instead: feed_idle.go.
 	activeRoundInterval = 25 * time.Millisecond
 	idleRoundInterval   = 100 * time.Millisecond
 	idleDelay           = 5 * time.Second
@@ -87,12 +88,12 @@ type feed struct {
 
 // roundResult sums up the reports of a round.
 type roundResult struct {
-	hasReachedEnds, hasBacklog bool
+	hasReachedEnds, hasBacklog, hasAdvanced bool
 	// floors are the least of the shards, and greatestFloors the greatest. Below emptyFloors, no shard has data left.
 	floors, greatestFloors, emptyFloors segment.Floors
 	keep                                []string // The selectors that any shard has.
 	directoryEpoch                      sharding.DirectoryEpoch
-	shardCount                          int
+	shards                              []topology.ShardID
 }
 
 func findLeastFloors(first, second segment.Floors) segment.Floors {
@@ -154,6 +155,11 @@ func (f *feed) sendRounds(ctx context.Context) error {
 		interval := activeRoundInterval
 		if time.Since(f.eventTime) > idleDelay {
 			interval = idleRoundInterval
+		}
+		if !result.hasAdvanced && f.Follows && f.seenDirectoryEpoch <= f.cursor.directoryEpoch {
+			if err := f.awaitChange(ctx, result.shards, startTime.Add(interval)); err != nil {
+				return err
+			}
 		}
 		if err := waitUntil(ctx, startTime.Add(interval)); err != nil {
 			return err
@@ -219,7 +225,7 @@ func (f *feed) runRound(ctx context.Context, round *plan.FeedRound) (roundResult
 		f.cursor.directoryEpoch = max(f.cursor.directoryEpoch, f.seenDirectoryEpoch)
 	}
 	f.seenDirectoryEpoch = result.directoryEpoch
-	if round.IsProbe || result.shardCount == 0 {
+	if round.IsProbe || len(result.shards) == 0 {
 		return result, nil
 	}
 	return result, f.sendFloors(ctx, &result)
@@ -311,7 +317,8 @@ func (f *feed) handleReport(encoded []byte, round *plan.FeedRound, result *round
 	if _, isKnown := f.ends[shard]; !isKnown {
 		f.ends[shard] = position.DeletionIndex
 	}
-	result.shardCount++
+	result.shards = append(result.shards, shard)
+	result.hasAdvanced = result.hasAdvanced || position != previous
 	for _, selector := range report.Keep {
 		if !slices.Contains(result.keep, selector) {
 			result.keep = append(result.keep, selector)

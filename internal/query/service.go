@@ -39,6 +39,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query/pages"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/query/resources"
+	"github.com/juniper-grid/sensorlog/internal/query/shardwatch"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
@@ -47,6 +48,7 @@ type Service struct {
 	config        Config
 	budget        *resources.Budget
 	dispatcher    *fanout.Dispatcher
+	watcher       *shardwatch.Watcher // Nil without AttachWatcher.
 	sharedAnswers sharingTable[PieceFlags]
 	sharedFrames  sharingTable[byte]
 	// suspendedCount is the number of tickets between Suspend and its resume.

@@ -30,6 +30,11 @@ type retainedMemtable struct {
 	isCharged  bool
 }
 
+// RetainMemtables keeps the memtables of snapshot as a round of the change feed does, for a subscriber that waits without rounds.
+func (e *Executor) RetainMemtables(shard topology.ShardID, snapshot *store.Snapshot) {
+	e.feedMemtables.retain(shard, snapshot, e.MemtableRetention)
+}
+
 // retain adds the memtables of snapshot, and returns the shard's other ones.
 func (m *feedMemtables) retain(shard topology.ShardID, snapshot *store.Snapshot, retention time.Duration) (others []store.MemtableReference) {
 	expiryTime := time.Now().Add(retention)

@@ -97,6 +97,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 			config.Router = options.WrapRouter(config.Router)
 		}
 		c.Services[index] = query.NewService(config)
+		c.Services[index].AttachWatcher(engine{c, node}, listener)
 	}
 	for _, from := range transports {
 		for index, to := range transports {

@@ -46,7 +46,10 @@ type group struct {
 	seriesRefusalExpiry uint64
 	expiredSeries       expiredSeries
 	reads               []pendingRead
-	retention           retentionBarrier
+	// logWatches end once the applied index differs from watchedIndex.
+	logWatches   []*LogWatch
+	watchedIndex topology.LogIndex
+	retention    retentionBarrier
 	// proposedDirectoryEpoch is the greatest directory epoch of any command that this replica has appended.
 	proposedDirectoryEpoch sharding.DirectoryEpoch
 
@@ -125,6 +128,9 @@ func (h *Host) advanceGroup(g *group) {
 	h.deletions.advanceDeletions(g)
 	if len(g.reads) > 0 {
 		g.serveConfirmedReads()
+	}
+	if len(g.logWatches) > 0 {
+		h.checkLogWatches(g)
 	}
 	offer, hasOffer := g.core.TakeSegmentOffer()
 	if hasOffer {

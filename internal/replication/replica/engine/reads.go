@@ -52,6 +52,15 @@ func (e *Engine) ReadWithPeers(_ context.Context, shards []topology.ShardID) []r
 	return results
 }
 
+// WatchLogs starts watch, and returns the function that ends it.
+func (e *Engine) WatchLogs(watch *replica.LogWatch) (stop func()) {
+	if !e.update(func() { e.host.StartLogWatch(watch) }) {
+		watch.Err = replica.ErrStopped
+		watch.Notify()
+	}
+	return func() { e.update(func() { e.host.StopLogWatch(watch) }) }
+}
+
 func releaseSnapshots(results []replica.ReadResult) {
 	for _, result := range results {
 		if result.Snapshot != nil {
