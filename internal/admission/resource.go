@@ -140,6 +140,13 @@ func (r *Resource) Acquire(ctx context.Context, ticket *Ticket, slot *Slot, dead
 	return l.waitForGrant(ctx, slot, deadline)
 }
 
+// Expedite puts the request of ticket ahead of the others of its priority, as if it had waited for longer than any may.
+func (q *Queue) Expedite(ticket *Ticket) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	ticket.waited += time.Minute
+}
+
 // Admit is Refuses, and then Acquire with a timeout of MaxDelay.
 func (r *Resource) Admit(ctx context.Context, ticket *Ticket, slot *Slot) error {
 	if priority := ticket.findPriority(); r.Refuses(priority) {

@@ -49,8 +49,9 @@ type flowControl struct {
 	shards           atomic.Pointer[[]*shardLoad] // By shard ID. findShardLoad extends it.
 	shardsMutex      sync.Mutex                   // Serializes the changes of shards.
 	meanBodyBytes    atomic.Int64                 // A moving average.
-	// refusalPermits holds one element for each refusal that may be answered at once.
-	refusalPermits      chan struct{}
+	refusals         *refusalPolicy
+	// refusalRelease is unbuffered, and ends a held refusal.
+	refusalRelease      chan struct{}
 	waitingRefusalCount atomic.Int64
 }
 
@@ -61,7 +62,7 @@ func newFlowControl(config Config) *flowControl {
 	f := &flowControl{
 		engine: config.Engine, queue: config.Queue, memory: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Writes),
 		writeWindow: newWriteWindow(config.Queue.CoreCount()),
-		batchDelay:  config.BatchDelay, refusalPermits: make(chan struct{}, refusalBurstPerCore*config.Queue.CoreCount()),
+		batchDelay:  config.BatchDelay, refusals: newRefusalPolicy(config.Queue.CoreCount()), refusalRelease: make(chan struct{}),
 	}
 	f.loadStalls = func() replica.Stalls { return replica.Stalls{} }
 	if reporter, isReporter := config.Engine.(stallReporter); isReporter {
@@ -70,7 +71,6 @@ func newFlowControl(config Config) *flowControl {
 	f.window = f.queue.NewResource(admission.Options{HasRoom: f.hasRoomInWindow, Lease: preparedLease, MaxDelay: maxQueueDelay, OverloadDelay: overloadQueueDelay})
 	f.shards.Store(new([]*shardLoad))
 	f.addShardLoads(config.ShardCount)
-	f.addRefusalPermits(cap(f.refusalPermits))
 	return f
 }
 

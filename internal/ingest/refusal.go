@@ -7,14 +7,11 @@ import (
 )
 
 const (
-	// Clients repeat a refused write within milliseconds, and each repetition costs the receipt of its body. So only
-	// refusalsPerWrite refusals are answered for each write that starts, after a burst of refusalBurstPerCore.
-	refusalsPerWrite    = 3
-	refusalBurstPerCore = 256
-	maxRefusalDelay     = 3500 * time.Millisecond
-	// More refusals than that show clients that retry. A refusal then sheds no load, and only moves it to a node that has not cached
-	// its sources. So while refusals wait, a write permits just one, and requests join the queue up to a delay of retriedQueueDelay.
-	retriedQueueDelay = 500 * time.Millisecond
+	// maxRefusalDelay is the time from the arrival of a write to a held refusal.
+	maxRefusalDelay = 3500 * time.Millisecond
+	// backlogQueueDelay is the estimated delay up to which writes join a long queue. It exceeds maxQueueDelay,
+	// because each pause of the commits inflates the estimate, and the refusals would then empty the queue.
+	backlogQueueDelay = 2 * maxQueueDelay
 )
 
 // ErrQueueFull is the error of a write that finds the admission queue too long.
@@ -33,43 +30,45 @@ func (w *Writer) NewQueueCheck(protocol Protocol) func(bodyBytes int64) (isRefus
 	}
 }
 
-// hasRetryingClients reports whether refusals wait for a permit.
+// hasRetryingClients reports whether refusals are being held.
 func (f *flowControl) hasRetryingClients() bool { return f.waitingRefusalCount.Load() > 0 }
 
-// recordStartedWrite follows the admission of a write.
-func (f *flowControl) recordStartedWrite() {
-	if f.hasRetryingClients() {
-		f.addRefusalPermits(1)
-	} else {
-		f.addRefusalPermits(refusalsPerWrite)
-	}
+// hasBacklog reports whether live writes are being refused while their clients retry. The queue then stays long.
+func (f *flowControl) hasBacklog() bool {
+	return f.window.IsShedding(admission.LiveWrite) && f.refusals.expectsRetries()
 }
 
-// addRefusalPermits lets count more refusals be answered, oldest first.
-func (f *flowControl) addRefusalPermits(count int) {
-	for range count {
+// recordStartedWrite follows the admission of a write. Outside an overload it ends the oldest held refusal.
+func (f *flowControl) recordStartedWrite() {
+	f.refusals.recordStartedWrite()
+	if f.hasRetryingClients() && !f.refusals.isOverloaded() {
 		select {
-		case f.refusalPermits <- struct{}{}:
+		case f.refusalRelease <- struct{}{}:
 		default:
-			return
 		}
 	}
 }
 
+// recordRetryEvidence follows a stored write. A batch ID serves only retries, and one with looked-up sources is usually a retry.
+func (r *requestState) recordRetryEvidence() {
+	if r.hasID || r.prefetchedSourceCount+r.numberedRowCount > 0 {
+		r.flow.refusals.recordRetryEvidence()
+	}
+}
+
 // paceRefusal delays the refusal of a write that arrived at start, until maxRefusalDelay at most.
-// It waits for a permit, or for the whole delay while commits are slow despite shedding.
+// It does so if refusalPolicy holds it, and for the whole delay while commits are slow despite shedding.
 func (f *flowControl) paceRefusal(start time.Time) (isCongested bool) {
+	isHeld := f.refusals.recordRefusal(f.window.IsShedding(admission.LiveWrite))
 	if f.writeWindow.isCongested() {
 		time.Sleep(maxRefusalDelay - time.Since(start))
 		return true
 	}
-	select {
-	case <-f.refusalPermits: // This case allocates no timer.
-	default:
+	if isHeld {
 		f.waitingRefusalCount.Add(1)
 		defer f.waitingRefusalCount.Add(-1)
 		select {
-		case <-f.refusalPermits:
+		case <-f.refusalRelease:
 		case <-time.After(maxRefusalDelay - time.Since(start)):
 		}
 	}
@@ -79,13 +78,15 @@ func (f *flowControl) paceRefusal(start time.Time) (isCongested bool) {
 // smallWriteDivisor is the ratio of the mean admitted body to the largest one that is never shed.
 const smallWriteDivisor = 16
 
-// refusesWrite reports true if the queue is too long, unless the write is much smaller than those that fill it.
-// bodyBytes is negative if it is unknown. A flood of small writes lowers the mean, and so is shed too.
+// isSmallWrite reports whether a write is much smaller than those that fill the queue. bodyBytes is negative if it is unknown.
+// A flood of small writes lowers the mean, and so is shed too.
+func (f *flowControl) isSmallWrite(bodyBytes int64) bool {
+	return bodyBytes >= 0 && bodyBytes < f.meanBodyBytes.Load()/smallWriteDivisor
+}
+
+// refusesWrite reports true if the queue is too long, unless the write is small.
 func (f *flowControl) refusesWrite(bodyBytes int64) bool {
-	if bodyBytes >= 0 && bodyBytes < f.meanBodyBytes.Load()/smallWriteDivisor {
-		return false
-	}
-	if f.hasRetryingClients() && f.window.EstimateDelay(admission.LiveWrite) < retriedQueueDelay {
+	if f.isSmallWrite(bodyBytes) || f.hasBacklog() && f.window.EstimateDelay(admission.LiveWrite) < backlogQueueDelay {
 		return false
 	}
 	return f.window.Refuses(admission.LiveWrite)

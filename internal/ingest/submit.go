@@ -126,7 +126,7 @@ func (r *requestState) writeParts(parts []replica.Part) {
 			committedBytes += int64(len(parts[index].Command))
 		}
 	}
-	r.flow.writeWindow.endWrite(write, now, committedBytes, r.flow.window.IsShedding(admission.LiveWrite))
+	r.flow.writeWindow.endWrite(write, now, committedBytes, r.flow.window.IsShedding(admission.LiveWrite) || r.flow.refusals.isOverloaded())
 }
 
 // sendBatches gives each of parts, which are batch commands of the request, its outcome.

@@ -33,6 +33,9 @@ func (r *requestState) waitBeforeUpload(protocol Protocol, request *Request) (bo
 	}
 	r.windowSlot.SizeBytes = f.estimateWindowBytes(bodyBytes)
 	r.windowSlot.IsProvisional = true
+	if f.isSmallWrite(request.ContentLength) && f.window.IsShedding(admission.LiveWrite) { // In a long queue it would be refused too.
+		f.queue.Expedite(&r.ticket)
+	}
 	start := time.Now()
 	err = r.acquire(f.window, &r.windowSlot, start.Add(max(maxQueueDelay-request.AccessDelay, minQueueTime)))
 	return body, time.Since(start), err

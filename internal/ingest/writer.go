@@ -202,8 +202,8 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(r
 	failure, _ := errors.AsType[*Error](err)
 	if failure == errAbandoned {
 		w.metrics.abandoned.Inc()
-	} else if failure != nil && failure.Class == Rejected && (time.Since(start) < maxQueueDelay || w.flow.hasRetryingClients()) {
-		// A later refusal has already slowed its client, unless that retries at once.
+	} else if failure != nil && failure.Class == Rejected && (time.Since(start) < maxQueueDelay || w.flow.hasBacklog()) {
+		// Outside a backlog, a later refusal has slowed its client enough.
 		w.flow.paceRefusal(start)
 	}
 	w.metrics.countRequest(protocol, failure, time.Since(start))
@@ -232,6 +232,7 @@ func (w *Writer) runRequest(protocol Protocol, request *Request, write func(r *r
 	}
 	if err == nil {
 		w.metrics.countWritten(protocol, r)
+		r.recordRetryEvidence()
 		invalid := r.reportRejections(request, true)
 		if protocol != Binary { // Binary results name their rows.
 			err = invalid
