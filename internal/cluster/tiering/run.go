@@ -66,7 +66,8 @@ func (s *Service) checkEnabled(ctx context.Context) error {
 
 // advanceOrders replaces orders with those that follow from the reports of their round, and reports whether the run is done.
 func advanceOrders(orders map[topology.ShardID]shardOrder, settings Settings, reports []*nodeReport, shardCount int) (isDone bool) {
-	isDone = len(orders) == shardCount && !slices.ContainsFunc(reports, func(report *nodeReport) bool { return report == nil || report.Settings != settings })
+	isComplete := !slices.ContainsFunc(reports, func(report *nodeReport) bool { return report == nil || report.Settings != settings })
+	isDone = isComplete && len(orders) == shardCount
 	for shard, order := range orders {
 		orders[shard] = shardOrder{Limit: order.Limit}
 	}
@@ -92,6 +93,9 @@ func advanceOrders(orders map[topology.ShardID]shardOrder, settings Settings, re
 		isDone = isDone && !order.NeedsSeal && order.UploadIndex == 0
 		if order.NeedsSeal { // One object then takes the sealed entries too.
 			orders[shard] = shardOrder{Limit: order.Limit, NeedsSeal: true}
+		} else if isComplete && order.UploadIndex > 0 {
+			// Later segments become due one by one during the run. Each would take an object and an update of all series' rollups.
+			orders[shard] = shardOrder{Limit: min(order.Limit, order.UploadIndex), UploadIndex: order.UploadIndex}
 		}
 	}
 	return isDone

@@ -48,7 +48,7 @@ type Status struct {
 
 // shardOrder is what a run asks of one shard's replicas.
 type shardOrder struct {
-	// Limit is the end of the log when the run began.
+	// Limit is the end of the log when the run began, and later the end of the segments that were due.
 	Limit topology.LogIndex `json:"limit"`
 	// NeedsSeal and UploadIndex are the arguments of Engine.ForceTiering.
 	NeedsSeal   bool              `json:"needs_seal,omitempty"`

@@ -99,10 +99,17 @@ func (r *Reader) Prefetch(set *ColumnSet, span Extent) error {
 	return err
 }
 
+// IsPrefetched reports whether Reader.Prefetch has kept the column that has the given index.
+func (s *ColumnSet) IsPrefetched(index int) bool { return s.isPrefetched(s.locateColumn(index)) }
+
+func (s *ColumnSet) isPrefetched(column Extent) bool {
+	return column.Offset >= s.prefetchOffset && column.Length >= 0 && column.end() <= s.prefetchOffset+int64(len(s.prefetched))
+}
+
 func (r *Reader) readColumnBytes(set *ColumnSet, index int) ([]byte, error) {
 	column := set.locateColumn(index)
-	if start := column.Offset - set.prefetchOffset; start >= 0 && column.Length >= 0 && start+column.Length <= int64(len(set.prefetched)) {
-		return set.prefetched[start : start+column.Length], nil
+	if set.isPrefetched(column) {
+		return set.prefetched[column.Offset-set.prefetchOffset:][:column.Length], nil
 	}
 	return r.data.read(r.file, column)
 }

@@ -126,6 +126,18 @@ func (c *Cache) SumCapacity() (sizeBytes int) {
 	return sizeBytes + uncachedBlockBytes*len(c.uncachedBlocks) + c.decodedBytes + c.scratch.sumCapacity()
 }
 
+// HoldsField reports whether the cache has the column of field in the block at extent, or knows that there is none.
+func (c *Cache) HoldsField(reader *segment.Reader, extent segment.Extent, field row.FieldIndex) bool {
+	key := headerKey{reader, extent.Offset}
+	selectedIndex, isSelected := slices.BinarySearch(c.fields, field)
+	if header := c.byKey[key]; header != nil {
+		index, found := header.columns.FindField(field)
+		return !found || header.columns.IsPrefetched(index) || isSelected && header.slowFields.containsField(selectedIndex)
+	}
+	block := c.uncachedBlocks[key]
+	return block != nil && isSelected && block.decoded.containsField(selectedIndex)
+}
+
 // load returns the header at extent, or nil if the cache is full. It decodes into fallback if the cache is disabled. Otherwise it
 // fetches the selected columns from field on with few reads.
 func (c *Cache) load(reader *segment.Reader, extent segment.Extent, field row.FieldIndex, fallback *blockHeader) (*blockHeader, error) {

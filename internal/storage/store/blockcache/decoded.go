@@ -28,6 +28,10 @@ func (d *decodedFields) reset(firstIndex int) {
 	d.values.Reset()
 }
 
+func (d *decodedFields) containsField(index int) bool {
+	return index >= d.firstIndex && index < d.firstIndex+len(d.ends)
+}
+
 func (d *decodedFields) sumLength() int {
 	return decodedFieldBytes*len(d.ends) + decodedReadingBytes*len(d.timestamps) + len(d.values.Text)
 }
@@ -81,9 +85,10 @@ func measureText(values *codec.Column) (textBytes int) {
 
 // setDecodedField takes the readings of the selected field that has the given index, and reports whether decoded holds that field.
 func (s *Series) setDecodedField(decoded *decodedFields, index int) bool {
-	if index -= decoded.firstIndex; index < 0 || index >= len(decoded.ends) {
+	if !decoded.containsField(index) {
 		return false
 	}
+	index -= decoded.firstIndex
 	start, end := int32(0), decoded.ends[index]
 	if index > 0 {
 		start = decoded.ends[index-1]

@@ -49,7 +49,7 @@ func (c *cursor) reset(reader *Reader, source *fragment, field row.FieldIndex, t
 func (c *cursor) loadBlock(index int) error {
 	c.position = 0
 	if c.fragment.reader != nil {
-		if c.output != nil && c.fragment.reader.File().IsStub() {
+		if c.output != nil && c.fragment.reader.File().IsStub() && !c.reader.headers.HoldsField(c.fragment.reader, c.fragment.index.Blocks[index].Extent, c.Field) {
 			c.reader.prefetchObjects(c.fragment, index, c.Field)
 		}
 		return c.ReadBlock(&c.reader.headers, c.fragment.reader, c.fragment.index.Blocks, index)
