@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"github.com/DataDog/sketches-go/ddsketch/mapping"
-	"github.com/DataDog/sketches-go/ddsketch/store"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/rollup"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
@@ -57,20 +56,6 @@ type Sketch struct {
 	zeros, negativeInfinities, positiveInfinities uint64
 }
 
-// sketchHalf holds the magnitudes of the readings of one sign.
-type sketchHalf struct {
-	bins           *store.BufferedPaginatedStore // Nil while count is 0.
-	count          uint64
-	minKey, maxKey int
-}
-
-func (h *sketchHalf) addCount(minKey, maxKey int, count uint64) {
-	if h.bins == nil {
-		h.bins, h.minKey, h.maxKey = store.NewBufferedPaginatedStore(), minKey, maxKey
-	}
-	h.minKey, h.maxKey, h.count = min(h.minKey, minKey), max(h.maxKey, maxKey), h.count+count
-}
-
 func (s *Sketch) addNumber(number float64) {
 	half := &s.positive
 	if number < 0 {
@@ -78,9 +63,7 @@ func (s *Sketch) addNumber(number float64) {
 	}
 	switch magnitude := math.Abs(number); {
 	case magnitude >= smallestMagnitude && magnitude <= math.MaxFloat64:
-		key := sketchMapping.Index(magnitude)
-		half.addCount(key, key, 1)
-		half.bins.Add(key)
+		half.addKey(sketchMapping.Index(magnitude), 1)
 	case magnitude < smallestMagnitude:
 		s.zeros++
 	case number > 0:
@@ -98,33 +81,19 @@ func (s *Sketch) mergeSketch(other *Sketch) {
 	s.positive.mergeHalf(&other.positive)
 }
 
-func (h *sketchHalf) mergeHalf(other *sketchHalf) {
-	if other.count > 0 {
-		h.addCount(other.minKey, other.maxKey, other.count)
-		h.bins.MergeWith(other.bins)
-	}
-}
-
 // EstimateBytes returns an upper bound of the memory of s, which may be nil. It never decreases.
 func (s *Sketch) EstimateBytes() int {
 	if s == nil {
 		return 0
 	}
-	sizeBytes := 96
+	sizeBytes := 192
 	for _, half := range [...]*sketchHalf{&s.negative, &s.positive} {
-		// The store buffers single keys, and has a page of 32 counts where that is smaller. Its table of pages spans all keys.
 		if keyCount := uint64(half.maxKey-half.minKey) + 32; half.count > 0 {
-			sizeBytes += 192 + int(min(32*min(half.count, maxSketchKey), 20*keyCount))
-			if half.count >= minPagedCount {
-				sizeBytes += 1536 + int(keyCount)
-			}
+			sizeBytes += 96 + int(min(32*min(half.count, maxSketchKey), 20*keyCount))
 		}
 	}
 	return sizeBytes
 }
-
-// minPagedCount is the count of a decoded bin from which it gets a page of the store.
-const minPagedCount = 8
 
 // AppendSketch appends the encoding of s, which may be nil; see docs/formats/query.md.
 func AppendSketch(dst []byte, s *Sketch) ([]byte, error) {
@@ -134,13 +103,11 @@ func AppendSketch(dst []byte, s *Sketch) ([]byte, error) {
 	dst = wire.AppendUvarints(dst, s.zeros, s.negativeInfinities, s.positiveInfinities)
 	binCount := 0
 	for _, half := range [...]*sketchHalf{&s.negative, &s.positive} {
-		if previous := -maxSketchKey; half.count > 0 {
-			half.bins.ForEach(func(key int, count float64) bool {
-				dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(count)), uint64(key-previous))
-				previous = key
-				binCount++
-				return false
-			})
+		previous := -maxSketchKey
+		for key, count := range half.visitBins {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, count), uint64(key-previous))
+			previous = key
+			binCount++
 		}
 		dst = append(dst, 0)
 	}
@@ -160,14 +127,7 @@ func DecodeSketch(decoder *wire.Decoder) *Sketch {
 				decoder.Fail()
 				return s
 			}
-			half.addCount(key, key, count)
-			if count >= minPagedCount {
-				half.bins.AddWithCount(key, float64(count))
-				continue
-			}
-			for range count {
-				half.bins.Add(key)
-			}
+			half.addKey(key, count)
 		}
 	}
 	return s
@@ -198,7 +158,7 @@ func (b *Bucket) computePercentile(function Function) rollup.Number {
 
 // findMagnitude returns the number with the fewest digits in the bin of the magnitude that has smallerCount others before it.
 func (h *sketchHalf) findMagnitude(smallerCount uint64) float64 {
-	key := h.bins.KeyAtRank(float64(smallerCount))
+	key := h.findKey(smallerCount)
 	center := min(sketchMapping.Value(key), math.MaxFloat64)
 	for decimals := 2; decimals <= 4; decimals++ {
 		rounded, err := strconv.ParseFloat(strconv.FormatFloat(center, 'e', decimals, 64), 64)
