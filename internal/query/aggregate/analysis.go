@@ -82,6 +82,10 @@ func (e *Evaluator) analyzeSource(selection catalog.Selection) error {
 	if err == nil {
 		err = e.joiner.SetSource(selection, times)
 	}
+	var binSensor catalog.Selection
+	if err == nil && e.bins != nil && aggregation.EndField == "" {
+		binSensor, err = e.joiner.findSeries(aggregation.BinBy, e.plan.Range, e.bins.usesRollups())
+	}
 	e.reader.AnnounceFields(selection)
 	for index := 0; index < len(selection.Fields) && err == nil; index++ {
 		series := catalog.Selection{Source: selection.Source, Fields: selection.Fields[index : index+1]}
@@ -94,7 +98,7 @@ func (e *Evaluator) analyzeSource(selection catalog.Selection) error {
 		case aggregation.CountsStates:
 			err = e.states.countSeries(series, times)
 		case aggregation.HasBins():
-			err = e.bins.binSeries(series)
+			err = e.bins.binSeries(series, binSensor)
 		default:
 			err = e.joiner.ReadSeries(e.reader, series, times, e.plan.statistics&StatisticIntegral != 0, func(timestamps []int64, values *codec.Column) error {
 				return e.scanner.VisitReadings(e.field, timestamps, values, 0, len(timestamps))

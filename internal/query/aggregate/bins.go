@@ -75,11 +75,10 @@ func (b *binner) isDirection(series catalog.Selection) (bool, error) {
 	return b.directions.ContainsSeries(b.catalog.SourceKey(series.Source), b.catalog.FieldName(series.Source, series.Fields[0])), nil
 }
 
-// binSeries outputs the bins of the current series.
-func (b *binner) binSeries(series catalog.Selection) error {
-	sensor, err := b.joiner.findSeries(b.plan.aggregation.BinBy, b.plan.Range, b.usesRollups())
-	if err != nil || sensor.Fields == nil {
-		return err
+// binSeries outputs the bins of the current series. sensor is the series of BinBy, or has no fields.
+func (b *binner) binSeries(series, sensor catalog.Selection) (err error) {
+	if sensor.Fields == nil {
+		return nil
 	}
 	if b.sensorMeans.isDirection, err = b.isDirection(sensor); err != nil {
 		return err

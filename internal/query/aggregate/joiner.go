@@ -28,6 +28,7 @@ type Joiner struct {
 	selected catalog.Selection // The series being read, which belong to one source.
 	// conditionSeries has the series of each condition for selected. One without fields means that there is none.
 	conditionSeries []catalog.Selection
+	copies          sensorCopies
 
 	// Reads nest, so each takes its buffers from these lists.
 	idleReaders  []*store.Reader // Of the current shard.
@@ -57,6 +58,7 @@ func (j *Joiner) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
 // SetSource finds the series that the conditions mean for the readings of selected within times.
 func (j *Joiner) SetSource(selected catalog.Selection, times row.TimeRange) error {
 	j.selected, j.conditionSeries = selected, j.conditionSeries[:0]
+	j.copies.reset(len(selected.Fields))
 	for index := range j.aggregation.Conditions {
 		series, err := j.findSeries(j.aggregation.Conditions[index].Sensor, times, false)
 		if err != nil {
@@ -103,7 +105,7 @@ func (j *Joiner) openCursor(maxGap uint64, convert chunkConverter, read func(*st
 		reader := takeIdle(&j.idleReaders, nil)
 		defer func() { j.idleReaders = append(j.idleReaders, reader) }()
 		return read(reader, func(timestamps []int64, values *codec.Column) error {
-			if err := j.memory.raiseTo(j.scratchCount*scratchBytes, j.meter); err != nil {
+			if err := j.memory.raiseTo(j.scratchCount*scratchBytes+j.copies.sizeBytes, j.meter); err != nil {
 				return err
 			}
 			return visit(timestamps, values)
@@ -115,7 +117,7 @@ func (j *Joiner) openCursor(maxGap uint64, convert chunkConverter, read func(*st
 // openSensor is openCursor for the readings of series that hold within times. series may be without fields.
 func (j *Joiner) openSensor(series catalog.Selection, times row.TimeRange, convert chunkConverter) *sensorCursor {
 	return j.openCursor(uint64(j.aggregation.MaxGap), convert, func(reader *store.Reader, visit ChunkVisitor) error {
-		return readChunks(reader, series, j.AddLookback(times), visit)
+		return j.readSensor(reader, series, j.AddLookback(times), visit)
 	})
 }
 
