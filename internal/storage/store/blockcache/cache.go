@@ -84,6 +84,7 @@ type Cache struct {
 
 	// The blocks that byKey has no room for, and the memory of their decoded fields.
 	uncachedBlocks map[headerKey]*uncachedBlock
+	lastUncached   *uncachedBlock
 	decodedBytes   int
 	scratch        decodedFields
 }
@@ -143,6 +144,9 @@ func (c *Cache) HoldsField(reader *segment.Reader, extent segment.Extent, field 
 func (c *Cache) load(reader *segment.Reader, extent segment.Extent, field row.FieldIndex, fallback *blockHeader) (*blockHeader, error) {
 	header := fallback
 	key := headerKey{reader, extent.Offset}
+	if c.expectsUncached(key) {
+		return nil, nil
+	}
 	if c.enabled {
 		if cached := c.byKey[key]; cached != nil {
 			return cached, c.advanceWindow(reader, cached, field)

@@ -2,10 +2,12 @@ package blockcache
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 )
 
 // The memory of a field and of a reading in a decodedFields, without text.
@@ -30,6 +32,22 @@ func (d *decodedFields) reset(firstIndex int) {
 
 func (d *decodedFields) containsField(index int) bool {
 	return index >= d.firstIndex && index < d.firstIndex+len(d.ends)
+}
+
+func (d *decodedFields) prefetchEnd(index int) {
+	if d.containsField(index) {
+		prefetch.Bytes(unsafe.Pointer(&d.ends[index-d.firstIndex]), 1)
+	}
+}
+
+// prefetchReadings starts to load the last reading of a field.
+func (d *decodedFields) prefetchReadings(index int) {
+	if d.containsField(index) && d.ends[index-d.firstIndex] > 0 {
+		last := d.ends[index-d.firstIndex] - 1
+		prefetch.Bytes(unsafe.Pointer(&d.timestamps[last]), 1)
+		prefetch.Bytes(unsafe.Pointer(&d.values.Bits[last]), 1)
+		prefetch.Bytes(unsafe.Pointer(&d.values.Kinds[last]), 1)
+	}
 }
 
 func (d *decodedFields) sumLength() int {

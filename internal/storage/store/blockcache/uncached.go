@@ -2,8 +2,10 @@ package blockcache
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/sys/prefetch"
 )
 
 const (
@@ -20,20 +22,50 @@ const (
 // uncachedBlock is the state of a block whose header the cache has no room for. The next fields resume the parsing of that header,
 // and as many of them as fit the block's share of maxDecodedBytes are decoded at once, with one decoding of the timestamps.
 type uncachedBlock struct {
+	key        headerKey
+	next       *uncachedBlock // The block that was read after it last time, or nil.
 	position   segment.HeaderPosition
 	firstIndex int // The index of the selected field for which position was advanced.
 	decoded    decodedFields
 }
 
 func (c *Cache) dropUncachedBlocks() {
-	c.uncachedBlocks, c.decodedBytes, c.scratch = nil, 0, decodedFields{}
+	c.uncachedBlocks, c.lastUncached, c.decodedBytes, c.scratch = nil, nil, 0, decodedFields{}
+}
+
+// expectsUncached reports whether key is that of the block that followed the last uncached one before. Each field reads the blocks
+// in the same order, so that spares it two lookups in maps that exceed the processor's cache.
+func (c *Cache) expectsUncached(key headerKey) bool {
+	return c.lastUncached != nil && c.lastUncached.next != nil && c.lastUncached.next.key == key
+}
+
+// findUncached returns the block with key, or nil, and starts to load what the selected field with the given index needs of the next ones.
+func (c *Cache) findUncached(key headerKey, index int) *uncachedBlock {
+	if c.expectsUncached(key) {
+		c.lastUncached = c.lastUncached.next
+	} else if block := c.uncachedBlocks[key]; block == nil {
+		return nil
+	} else {
+		if c.lastUncached != nil {
+			c.lastUncached.next = block
+		}
+		c.lastUncached = block
+	}
+	if first := c.lastUncached.next; first != nil {
+		first.decoded.prefetchReadings(index)
+		if second := first.next; second != nil {
+			second.decoded.prefetchEnd(index)
+			prefetch.Bytes(unsafe.Pointer(second.next), int(unsafe.Sizeof(*second)))
+		}
+	}
+	return c.lastUncached
 }
 
 // readUncachedBlock is readColumn for a block whose header the cache has no room for.
 func (s *Series) readUncachedBlock(cache *Cache, reader *segment.Reader, extent segment.Extent) error {
 	key := headerKey{reader, extent.Offset}
-	block := cache.uncachedBlocks[key]
 	current, isSelected := slices.BinarySearch(cache.fields, s.Field)
+	block := cache.findUncached(key, current)
 	if block != nil && isSelected && s.setDecodedField(&block.decoded, current) {
 		return nil
 	}
@@ -43,7 +75,7 @@ func (s *Series) readUncachedBlock(cache *Cache, reader *segment.Reader, extent 
 		if cache.uncachedBlocks == nil {
 			cache.uncachedBlocks = map[headerKey]*uncachedBlock{}
 		}
-		cache.uncachedBlocks[key] = &uncachedBlock{firstIndex: current}
+		cache.uncachedBlocks[key] = &uncachedBlock{key: key, firstIndex: current}
 	}
 	s.header.timestamps.reset()
 	var err error
