@@ -52,6 +52,11 @@ func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
 		if err := r.chargeUnroutedRows(); err != nil {
 			return err
 		}
+		// The request may have waited in the socket of a paused node, and would undo what was written since its client ended.
+		// Other protocols cannot assume that, because their clients may close only the sending half of the connection.
+		if request.IsAbandoned != nil && request.IsAbandoned() {
+			return errAbandoned
+		}
 		if err := r.submitBinaryParts(); err != nil {
 			return err
 		}

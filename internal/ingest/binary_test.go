@@ -67,3 +67,16 @@ func FuzzWriteBinary(f *testing.F) {
 		requireNoMemoryHeld(t, writer)
 	})
 }
+
+// A paused node finds the request and the end of its connection together, so it cannot tell for how long the request has waited.
+func TestBinaryRequestOfADisconnectedClientIsDropped(t *testing.T) {
+	for _, isAbandoned := range []bool{false, true} {
+		engine := &ingesttest.Engine{}
+		writer := newTestWriter(engine)
+		body := binarywrite.AppendRequest(nil, buildBinaryRequest(writer))
+		_, err := writer.WriteBinary(&Request{Body: bytes.NewReader(body), BatchID: "id", IsAbandoned: func() bool { return isAbandoned }})
+		if (err != nil) != isAbandoned || (len(engine.Readings()) == 0) != isAbandoned {
+			t.Errorf("with isAbandoned = %v, the error is %v and the readings are %v", isAbandoned, err, engine.Readings())
+		}
+	}
+}

@@ -16,7 +16,10 @@ The import no longer uses `StopOnFailure`, which abandoned the later batches in 
 
 **Rejected.** Sending the old batches again unchanged settles them too, but overwrites a correction that was written before the resumed run.
 
-**Remains.** If the process is killed or the cluster does not answer, and no import with that state directory runs again, a delayed request can still apply. Ending it without any client needs a deadline that the shards check, and so trusted clocks.
+**Without a later import.** A request that has waited in a paused node's socket is followed by the end of its connection, if its client was killed or has timed out. The node now drops such a binary request before it submits it, at the cost of one `poll` per request.
+A node that was paused during an import, which was then killed, dropped all 8 pending batches (`TestBinaryRequestOfADisconnectedClientIsDropped`). Line protocol cannot do so, because its clients may close only their sending half.
+
+**Remains.** A request that a proxy delays and sends on its own connection, or whose client's machine has vanished, can still apply until an import with that state directory cancels it. So can one that the node had already submitted. Ending it without any client needs a deadline that the shards check, and so trusted clocks.
 
 **Cost.** One synced checkpoint and one synced, compressed copy of the rows per block. Up to 8 blocks are on disk at once.
 On a busy machine, 5.4 million readings took 4.25 to 4.40 s with the copies, and 4.29 to 4.35 s without (3 alternating runs).
