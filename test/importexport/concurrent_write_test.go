@@ -52,15 +52,34 @@ func TestImportKeepsAWriteThatFollowsItsComparison(t *testing.T) {
 	requirePowerValues(f, "[1.5 9.5 3.5]")
 }
 
-func TestKnownIssueImportOverwritesAWriteIntoAGap(t *testing.T) {
+func TestImportKeepsAWriteIntoAGap(t *testing.T) {
 	f := startFixture(t)
 	writeLines(f, "m,turbine=t1 power=3.5 1700001200000000000")
+	if err := importBesideAWrite(f, "", 3); err == nil || !strings.Contains(err.Error(), "another client has written") {
+		t.Errorf("the import returned %v, expected a conflict", err)
+	}
+	requirePowerValues(f, "[9.5 3.5]")
+	f.runCommand("delete", "power", "--end", "2023-11-14T22:30:00Z", "--confirm")
 	if err := importBesideAWrite(f, importer.KeepStored, 3); err != nil {
 		t.Fatal(err)
 	}
+	requirePowerValues(f, "[1.5 9.5 3.5]")
+}
+
+// A shard has no conditional write, so nothing protects the time between a batch's last comparison and its commit.
+func TestKnownIssueImportOverwritesAWriteBeforeItsBatchArrives(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("a.csv", "time,turbine,power\n1700000000,t1,1.5\n")
+	proxy := startDelayingProxy(f)
+	running := proxy.startImport(f, nil, "import", "--measurement", "scada", keepFlag, "a.csv")
+	writeLines(f, "scada,turbine=t1 power=9.5 1700000000000000000")
+	proxy.release()
+	if err := running.Wait(); err != nil {
+		t.Fatal(err)
+	}
 	var result error
-	if actual := f.readReadings("power")[1].Value; actual != 9.5 {
-		result = fmt.Errorf("the second reading is %v, expected the other client's 9.5", actual)
+	if actual := f.readReadings("power")[0].Value; actual != 9.5 {
+		result = fmt.Errorf("the reading is %v, expected the other client's 9.5", actual)
 	}
 	knownissue.ExpectFailure(t, result)
 }

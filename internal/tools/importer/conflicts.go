@@ -153,18 +153,23 @@ func (c *comparison) addBlock(fileIndex int, b *reader.Block) error {
 	}
 	omitted := &omissions{omissionHeader{RowsHash: xxh3.Hash(b.Rows)}, newReadingMask(b), c.output.blockCount + int32(len(c.blocks))}
 	c.blocks = append(c.blocks, omitted)
-	c.addReadings(fileIndex, b, omitted, overwritten)
+	c.addReadings(fileIndex, b, omitted, overwritten, c.isUpToLastStored)
 	return nil
 }
 
-// addReadings adds the readings of b that the cluster may have. Those in unsent are not final.
-func (c *comparison) addReadings(fileIndex int, b *reader.Block, omitted *omissions, unsent readingMask) {
+func (c *comparison) isUpToLastStored(series uint32, timestamp int64) bool {
+	lastStored, found := c.lastStored[series]
+	return found && timestamp <= lastStored
+}
+
+// addReadings adds the readings of b for which mayBeStored is true. Those in unsent are not final.
+func (c *comparison) addReadings(fileIndex int, b *reader.Block, omitted *omissions, unsent readingMask, mayBeStored func(series uint32, timestamp int64) bool) {
 	var readingIndex int32
 	for line, current := range b.AllRows() {
 		indexes := c.index.resolveRow(current)
 		for cursor := current.Values(); cursor.Next(); readingIndex++ {
 			series := indexes[cursor.Field]
-			if lastStored, found := c.lastStored[series]; !found || current.Timestamp() > lastStored {
+			if !mayBeStored(series, current.Timestamp()) {
 				continue
 			}
 			c.readings = append(c.readings, comparedReading{

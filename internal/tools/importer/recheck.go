@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
 )
 
@@ -19,19 +20,35 @@ const (
 // recheck keeps a long import from overwriting what another client writes after the comparison, such as a logger's backlog.
 // It repeats the query for each series' last reading. One that is later than all which the import has sent or found is another
 // client's, and that series is from then on compared before each block. Its comparison's lastStored holds only such series.
+// A write into a gap before a series' last reading does not show in that query, so the readings for a gap are always compared again.
 type recheck struct {
 	comparison
-	lastKnown []int64 // By series.
-	dueAt     time.Time
+	series     []recheckedSeries
+	blockCount int
+	dueAt      time.Time
+}
+
+// recheckedSeries is what a recheck knows of one series.
+type recheckedSeries struct {
+	lastFound int64 // The last stored timestamp at the comparison.
+	// visited spans its readings through the block with blockNumber, and earlier those before that block.
+	visited, earlier row.TimeRange
+	blockNumber      int
+}
+
+// isInGap reports whether a reading of the current block precedes one that the comparison has found. It is false between the readings of earlier blocks:
+// comparing those times again would take quadratic time for rows in random order.
+func (s *recheckedSeries) isInGap(timestamp int64) bool {
+	return timestamp <= s.lastFound && !s.earlier.Contains(timestamp)
 }
 
 func newRecheck(compared *comparison) *recheck {
-	r := &recheck{comparison: *compared.newComparison(), lastKnown: make([]int64, len(compared.index.series)), dueAt: time.Now().Add(minRecheckInterval)}
-	for series := range r.lastKnown {
-		r.lastKnown[series] = math.MinInt64
+	r := &recheck{comparison: *compared.newComparison(), series: make([]recheckedSeries, len(compared.index.series)), dueAt: time.Now().Add(minRecheckInterval)}
+	for series := range r.series {
+		r.series[series] = recheckedSeries{lastFound: math.MinInt64, visited: row.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}}
 	}
 	for series, timestamp := range compared.lastStored {
-		r.lastKnown[series] = timestamp
+		r.series[series].lastFound = timestamp
 	}
 	return r
 }
@@ -42,7 +59,7 @@ func (r *recheck) findOtherWrites(ctx context.Context) error {
 		return err
 	}
 	for series, timestamp := range current.lastStored {
-		if timestamp > r.lastKnown[series] {
+		if timestamp > max(r.series[series].lastFound, r.series[series].visited.Max) {
 			r.lastStored[series] = math.MaxInt64 // That client may continue.
 		}
 	}
@@ -58,8 +75,10 @@ func (r *recheck) omitNewlyStored(ctx context.Context, fileIndex int, b *reader.
 		}
 	}
 	r.readings = r.readings[:0]
-	if len(r.lastStored) > 0 {
-		r.addReadings(fileIndex, b, omitted, omitted.mask)
+	if hasGap := r.visitBlock(b); hasGap || len(r.lastStored) > 0 {
+		r.addReadings(fileIndex, b, omitted, omitted.mask, func(series uint32, timestamp int64) bool {
+			return r.series[series].isInGap(timestamp) || r.isUpToLastStored(series, timestamp)
+		})
 		r.readings = slices.DeleteFunc(r.readings, func(reading comparedReading) bool { return !reading.isFinal })
 	}
 	if err := r.compareReadings(ctx, r.readings); err != nil {
@@ -68,10 +87,22 @@ func (r *recheck) omitNewlyStored(ctx context.Context, fileIndex int, b *reader.
 	if r.conflicts.Count > 0 && r.OnConflict != KeepStored {
 		return r.newConflictError("which another client has written during the import")
 	}
+	return nil
+}
+
+// visitBlock makes b the current block, and reports whether one of its readings is in a gap.
+func (r *recheck) visitBlock(b *reader.Block) (hasGap bool) {
+	r.blockCount++
 	for _, current := range b.AllRows() {
-		for _, series := range r.index.resolveRow(current) {
-			r.lastKnown[series] = max(r.lastKnown[series], current.Timestamp())
+		timestamp := current.Timestamp()
+		for _, index := range r.index.resolveRow(current) {
+			series := &r.series[index]
+			if series.blockNumber != r.blockCount {
+				series.earlier, series.blockNumber = series.visited, r.blockCount
+			}
+			series.visited = row.TimeRange{Min: min(series.visited.Min, timestamp), Max: max(series.visited.Max, timestamp)}
+			hasGap = hasGap || series.isInGap(timestamp)
 		}
 	}
-	return nil
+	return hasGap
 }
