@@ -11,6 +11,7 @@ import (
 var errUnmarkedFarm = errors.New("a farm's first shard has not recorded the farm's shards")
 
 // FindAssignedRoutes returns the route of each key for which ResolveRoutes would change nothing, and sharding.NoShard for the others.
+// While a large cluster's table fills, it may miss assigned keys too.
 // So a node may ask before it has validated a line. It makes at most one attempt, after a call of beforeWait, and needs topology.Format6.
 func (r *Router) FindAssignedRoutes(keys []sharding.Key, deadline time.Time, beforeWait func()) ([]sharding.Route, error) {
 	demands := make([]sharding.Demand, len(keys))
@@ -18,7 +19,7 @@ func (r *Router) FindAssignedRoutes(keys []sharding.Key, deadline time.Time, bef
 		demands[index].Key = key
 	}
 	reply, missing := r.searchCache(&lookupRequest{demands: r.distinguishWrites(demands)})
-	if missing.countKeys() == 0 {
+	if missing.countKeys() == 0 || r.presumesUnassigned(missing) {
 		return reply.listRoutes(), nil
 	}
 	if err := r.describeOutage(); err != nil {

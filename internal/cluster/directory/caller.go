@@ -181,7 +181,11 @@ func (c *caller) sendCall(request *lookupRequest) (*lookupReply, error) {
 	}
 	r.recordSuccess()
 	c.failureCount = 0
-	c.nextCallTime = startTime.Add(time.Duration(countCallers(len(nodes))) * callIntervalPerCaller)
+	// An idle node may send two calls without an interval, which is what a write of new turbines needs.
+	c.nextCallTime = c.nextCallTime.Add(time.Duration(countCallers(len(nodes))) * callIntervalPerCaller)
+	if c.nextCallTime.Before(startTime) {
+		c.nextCallTime = startTime
+	}
 	return reply, nil
 }
 

@@ -29,6 +29,7 @@ func (r *Router) observePosition(position tablePosition) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.position = max(r.position, position)
+	r.growth.observePosition(r.position, r.config.Environment.Now())
 }
 
 func (r *Router) answerPosition() []byte {

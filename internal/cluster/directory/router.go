@@ -39,6 +39,7 @@ type Router struct {
 	retained TurbineRoutes
 	// position is the greatest that a reply of a leader has stated.
 	position tablePosition
+	growth   tableGrowth
 	keyLog   keyLog
 	outage   outage
 	charge   memory.Reservation
@@ -198,9 +199,9 @@ func (r *Router) relayLookup(request *lookupRequest, deadline time.Time) (*looku
 	reply, missing := r.searchCache(request)
 	missing.written = request.written
 	switch {
-	case len(missing.demands)+len(missing.farms) == 0:
+	case len(missing.demands)+len(missing.farms) == 0 || r.presumesUnassigned(missing):
 		if len(missing.written) > 0 {
-			r.leaderCaller.addLookup(missing, deadline)
+			r.leaderCaller.addLookup(&lookupRequest{written: missing.written}, deadline)
 		}
 	case failure != nil:
 		r.leaderCaller.addLookup(missing, deadline) // It ends the outage, or leads to a scan.
