@@ -65,6 +65,7 @@ func (c *controller) run(ctx context.Context) error {
 	defer r.controller.Store(nil)
 	defer fatal.ExitOnPanic() // The workers end only with ctx.
 	c.workers.Go(func() { c.runPushes(ctx) })
+	rpc.Sleep(ctx, observation.ComputeFirstDelay(r.cache.Map()))
 	for {
 		c.reconcile(ctx)
 		current := r.cache.Map()

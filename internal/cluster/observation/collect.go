@@ -17,6 +17,15 @@ const (
 	ControllerCallInterval = 5 * time.Millisecond
 )
 
+// ComputeFirstDelay returns how long a new controller waits before it collects reports. In a large
+// cluster, its node first pushes the map and audits the directory, which also connects it to every node.
+func ComputeFirstDelay(clusterMap *clustermap.Map) time.Duration {
+	if len(clusterMap.Nodes) <= unpacedNodeCount {
+		return 0
+	}
+	return clusterMap.ScaleInterval(2*time.Second, 3*time.Millisecond)
+}
+
 // Collect asks the given nodes of Map for their reports.
 func Collect(ctx context.Context, endpoint *rpc.Endpoint, clusterMap *clustermap.Map, nodes []topology.NodeID) *Snapshot {
 	return CollectPaced(ctx, endpoint, clusterMap, nodes, 0)
