@@ -44,3 +44,26 @@ so the runs have a third of it: `fleet` with 10,000 turbines, 40 shards and 333 
 
 The simulation does not contain the query layer, so `TestFeedGivesTheStoredState` plays its part, on real stores. Five faults were planted by hand: no names for dropped series,
 no wait for the directory epoch, deleted rows sent, deletions repeated, and the wrong end of a resumed segment. The last survived at first, because the test's segments never merged.
+
+## Idle subscriptions
+
+One subscriber cost 2.8 cores on 300 idle nodes, since each round asks every node.
+
+| Option | Verdict |
+|---|---|
+| Slower rounds | Costs latency |
+| Leaders only wake the subscriber, and a round each second gives the cursor | Saves nine tenths at most |
+| Heartbeats from the leader's status, without a read | Cheapest, but a deposed leader would confirm cursors for a second |
+| Leaders poll their own index | Ten wake-ups a second on every node |
+| **One stream per leader, which ends when a log grows, with a linearizable read every 700 ms** | Chosen. Equal requests share a stream, so further subscribers of a node add no message |
+
+The streams are calls, because an exchange holds a buffer of 256 KiB at each end. A change of any watched shard still causes a whole round, since the floors need all reports.
+
+| Four cores of a busy machine | Rounds | Waiting |
+|---|---|---|
+| 150 processes: cores added by one subscriber | 0.64, one run | 0.06; 0.31. The idle level itself varied from 1.49 to 1.65 |
+| The same: its node, in percent of a core, of which 1 is idle | 12.4 | 1.9; 2.2 |
+| The same: four writes a second apart, ms from the acknowledgment | 6 to 25 | 17 to 52 |
+| 6 nodes, 50 sparse writes, three runs: median and worst ms from the request | 17 to 22; 29 to 51 | 5 to 6; 20, 28 and 112 |
+
+A leader that is paused is now noticed after up to 950 ms, and only then does a round begin to search for its successor.
