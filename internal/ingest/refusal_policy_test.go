@@ -85,3 +85,17 @@ func TestRefusalsAreHeldWhileRetriesAreExpected(t *testing.T) {
 		requireRefusals("the next overload", 3*refusalsPerWrite, true, false)
 	})
 }
+
+func TestHeldRefusalCountsTheTokenCheck(t *testing.T) {
+	runModel(t, 0, func(t *testing.T, writer *Writer, engine *queueEngine) {
+		writer.flow.refusals.recordRetryEvidence()
+		engine.pendingBytes.Add(1 << 30)
+		request := newRequest("m,turbine=a v=1")
+		request.AccessDelay = time.Second
+		start := time.Now()
+		err := writer.WriteLines(request)
+		if elapsed := request.AccessDelay + time.Since(start); err == nil || elapsed != maxRefusalDelay {
+			t.Errorf("the error is %v after %v, expected a refusal after %v", err, elapsed, maxRefusalDelay)
+		}
+	})
+}

@@ -204,7 +204,7 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(r
 		w.metrics.abandoned.Inc()
 	} else if failure != nil && failure.Class == Rejected && (time.Since(start) < maxQueueDelay || w.flow.hasBacklog()) {
 		// Outside a backlog, a later refusal has slowed its client enough.
-		w.flow.paceRefusal(start)
+		w.flow.paceRefusal(start.Add(-request.AccessDelay))
 	}
 	w.metrics.countRequest(protocol, failure, time.Since(start))
 	return err
