@@ -7,7 +7,9 @@ const (
 	// arrives in the last quarter of a period. Such a late arrival adds lateCredit, and any other takes one.
 	lateCredit    = 8
 	initialCredit = 4
-	maxCredit     = 48
+	// provenCredit ends a trial. While the load lasts, credit grows to maxCredit, which outlasts 400 ms of delayed polls.
+	provenCredit = 48
+	maxCredit    = 4 * provenCredit
 	// One stall of the clients or of a commit affects all writes of a period, so a period takes at most maxPeriodCredit.
 	// It adds up to maxPeriodGain, or independent clients whose bursts miss every other last quarter would fail their trials.
 	maxPeriodCredit = 12
@@ -15,8 +17,9 @@ const (
 	// Arrivals may be evenly spaced, and then miss the last quarter of one or two periods.
 	minTrialPeriods = 3
 	// A trial ends after one period if that has cut the arrivals by throttlingFactor, from at least minThrottledArrivals.
+	// With a mean of four, that would happen to one in eleven periods of independent arrivals.
 	throttlingFactor     = 3
-	minThrottledArrivals = 4
+	minThrottledArrivals = 8
 	// Without credit, holding is suspended. Each trial afterwards stalls such clients, so the suspension doubles.
 	minSuspensionPeriods = 20
 	maxSuspensionPeriods = 160
@@ -47,6 +50,9 @@ func (p *holdPolicy) updateLoad(now time.Duration) {
 	if isNewSample {
 		p.lastArrivalCount = p.arrivalCount
 		p.arrivalCount = 0
+	}
+	if !p.load.isBusy {
+		p.credit = min(p.credit, provenCredit)
 	}
 }
 
@@ -83,8 +89,8 @@ func (p *holdPolicy) recordAlignedRelease(now time.Duration, writeCount int) {
 	switch {
 	case isThrottling:
 		p.suspend(now, maxSuspensionPeriods*p.period)
-	case p.credit >= maxCredit:
-		p.credit = maxCredit
+	case p.credit >= provenCredit:
+		p.credit = min(p.credit, maxCredit)
 		p.suspension = 0
 	case p.credit <= 0 && p.heldPeriodCount >= minTrialPeriods:
 		p.suspend(now, min(max(2*p.suspension, minSuspensionPeriods*p.period), maxSuspensionPeriods*p.period))

@@ -93,3 +93,26 @@ func TestWritesAreHeldOnlyWhileThatSavesEnoughCommits(t *testing.T) {
 		}
 	}
 }
+
+func TestIndependentClientsAreNotMistakenForSequentialOnes(t *testing.T) {
+	// For 200 ms of each second, a busy machine delays the arrivals of the last quarter of each period.
+	arrivals := generateRandomArrivals(0, patternDuration, 500)
+	for index, arrival := range arrivals {
+		if phase := (startTime + arrival) % testDelay; arrival > time.Second && arrival%time.Second < 200*time.Millisecond && phase >= testDelay/2 {
+			arrivals[index] += testDelay - phase + time.Millisecond
+		}
+	}
+	if actual := measureHeldShare(arrivals, 2*time.Second, 3, 1); actual < 0.98 {
+		t.Errorf("%.0f%% of the writes were held, expected at least 98%%", 100*actual)
+	}
+}
+
+func TestOneSparsePeriodDoesNotEndATrial(t *testing.T) {
+	policy := newHoldPolicy(testDelay)
+	policy.lastArrivalCount = 5 * loadPeriods
+	policy.periodCredit = -1
+	policy.recordAlignedRelease(startTime, 1)
+	if policy.suspension != 0 {
+		t.Errorf("one write instead of five suspended the holding for %v, expected the trial to continue", policy.suspension)
+	}
+}
