@@ -95,3 +95,25 @@ Three nodes in network namespaces with a round trip of 2 ms, alternating runs. O
 
 The limit of the median there is 7.8 ms. In the model of `policy_test.go`, the earlier rule held every write after a burst at 50 a second, and the new one none.
 A node also no longer starts a new trial for sequential clients after each pause of its load. In the model, such a trial cost 1.7 s of holding.
+
+Side by side on the same three cores over loopback, the new rule has 0.94, 0.87 and 0.85 of the earlier efficiency at 66 writes a second, and a median of 10, 6 and 6 ms instead of 25, 27 and 23.
+That is more than the single runs above or the 48 machines showed: about 2% of a core per node.
+Making batches of concurrent writes depend on the same rule was tried and dropped: at 125 writes a second, 2 of 2,100 batches were of that kind.
+
+### Independent clients that looked sequential
+
+At 480 writes a second, one node of three sometimes stopped holding for seconds, with either rule, which cost the cluster 7 to 13%. A log of every release showed two causes.
+
+| Cause | Change |
+|---|---|
+| A trial ended for 4 s if its first period had one write instead of four. Independent arrivals do that once in eleven | It takes a mean of eight |
+| On a busy machine the last poll of a period comes after the release, so no arrival is late. Four such periods used up the credit | The credit grows to sixteen periods while the load lasts |
+
+With 200 ms of late polls in each second, the model held 78% of the writes before, and at least 98% after. Five pairs of real clusters side by side, for 22 s from their start, without and with all changes of this section and the previous one:
+
+| | Before | After |
+|---|---|---|
+| Aligned batches of three nodes | 1,843, 1,895, 1,882, 2,232, 1,796 | 2,117, 1,944, 1,983, 1,805, 1,846 |
+| Efficiency, after over before | | 1.02, 1.01, 1.01, 0.94, 0.99 |
+
+So the efficiency is unchanged. In the fourth run one node still did not hold for about 8 s; that run had no log of its releases.
