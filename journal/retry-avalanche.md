@@ -3,7 +3,7 @@
 ## Problem
 
 Nine nodes on one core carry 2.8 M `fleet` readings/s, with a burst of 10 s. Goodput then stayed near 2 M/s, and leaders changed ([source-lookup.md](source-lookup.md), [one-queue.md](one-queue.md)).
-The targets were 85% of the capacity until the backlog is gone, and no leader change. **The first is still missed, and the second in some runs.**
+The targets were 85% of the capacity until the backlog is gone, and no leader change. **The first is met at 250% of the capacity since [the third round](#third-round-refuse-as-rarely-as-the-timeout-allows), and the second is missed in some runs.**
 
 All runs were on a virtual machine with a load average of 50 to 105, most of them two at a time on separate cores, without a data check.
 
@@ -130,3 +130,57 @@ The earlier misses were blamed in part on other work on the machine. That was wr
 
 So the first cluster recovers, which 0.5.0 never did, but its goodput under overload is about half of what it drains at afterwards. The cause was not measured again.
 A node with a tenth of its CPU, and one with a slow disk, pass even on a busy machine: the p99 exceeded 250 ms for 3 s and 2 s, and the worst acknowledgments were 0.9 and 0.7 s.
+
+## Third round: refuse as rarely as the timeout allows
+
+Nine nodes share one core. A closed loop of 64 requests measures the capacity, and then 60% of it is offered, with 10 s at 250% or more. Compared versions ran at the same time on neighbouring cores,
+on a machine with a load average of 100 to 580. The capacity was 2.5 to 5 M/s, and differed by up to a third between two such cores, so the counts are firmer than the rates.
+
+**The server caused most of the retries.** A gateway has a bounded number of batches in flight, so a long queue slows it, and a burst of 10 s often needs no refusal at all.
+But the first request that had waited 1.7 s cut the queue to 30 ms. That refused hundreds of batches at once, each was retried within 10 ms on a node without its sources, and the lookups kept the next queue too long.
+The rule for retrying clients came too late, ended whenever no refusal waited, and still allowed only 500 ms of queueing. A generator that retried on the same node had 291 refusals where the usual one had 23,000.
+
+Now a node expects retries from the first refusal, if it has lately stored a write with a batch ID or with looked-up sources. The queue then keeps its 1.7 s, and each refusal waits until 3.5 s.
+Other clients still get quick refusals until they exceed three per write, and from then on the same treatment for the rest of the overload. Small writes go ahead of the long queue.
+
+| Before; after | Goodput of the backlog, of the capacity | Worst 10 s, M/s | Refusals | Looked-up rows |
+|---|---|---|---|---|
+| Burst to 250% | 96; 106% | 2.1; 3.2 | 29,700; 3,600 | 191,000; 75,000 |
+| The same with the cores swapped | 70; 93% | 1.6; 2.2 | 25,300; 6,300 | 159,000; 82,000 |
+| A random node for each attempt, no batch IDs, burst to 560% | 1.90; 1.95 M/s, while the capacity was still rising | 1.2; 1.4 | 26,200; 8,500 | 101,000; 104,000 |
+| Batches are given up after 15 s; burst to 470% and a base load of 110%, since the machine had slowed | 60; 105% | 0.3; 1.2 | 25,400; 11,900 | 120,000; 106,000 |
+
+In the model of `TestRetryingClientsAreRefusedAsRarelyAsTheTimeoutAllows`, failed attempts fell from between 7,500 and 12,300 to 1,400.
+
+**The price:** in such an overload an acknowledgment takes up to 2 s instead of 0.7, and a refusal 3.5 s. That includes a client that sends batch IDs and never retries, such as `bench --max-attempts 1`.
+
+| Option | Result, one run each unless stated |
+|---|---|
+| **Forwarding.** A node without the first source of a body passes it unparsed to the leader of a shard that a hash of the farm selects. A prototype, without the handling of failures | 3.15 against 3.17 M/s. Looked-up rows fell from 125,000 to 33,000, and learning from 5.5 to 2.7% of the core. But 3,000 forwarded bodies cost most of that, and refusals stayed at 16,700 against 13,700. It would also turn a paused leader into unknown outcomes. Not kept. With far more than nine nodes it may pay, which was not measured |
+| A queue of 2.2 or 2.6 s | 4.60 and 4.38 against 4.56 M/s, with a generator that could not offer the whole burst. Less time would remain for an election |
+| A write is refused on arrival if its estimated delay exceeds 1.6 s | One pause of the commits inflated the estimate, and the refusals emptied the queue. The limit is now 3.4 s |
+| Refusals are held only while they are fewer than the started writes, without evidence of retries | 2.96 against 3.23 M/s. Load arrives in waves, each of which switched a node back to quick refusals |
+| Uncached requests are not deferred | 2.25 against 2.94 M/s, with the previous row |
+| Socket reads and writes bypass the Go scheduler | In a closed loop of 400: 2.73, 2.79, 2.56 against 3.15, 2.87, 1.86 M/s. The monitor thread fell by about 2% of the core with nine nodes, and not with 32 |
+| A time slice of 5 ms under `SCHED_BATCH` while writes queue | 1.71, 3.04, 1.94 M/s in the same runs |
+
+**Wrong guess:** that learning is the cause, and forwarding the cure. Learning is what a refusal costs, and most refusals were avoidable.
+
+**Left.**
+
+- A backlog that exceeds 3.5 s of the capacity in requests in flight must be refused, because of the promise of an answer within 4 s. At six times the capacity goodput still falls to half for about 10 s, while the nodes learn.
+- The largest farms finish last, because a correction waits for the batch that it corrects. The median is normal about 13 s before the p99, while the core is still full.
+- With a base load of 2.8 M/s on a core whose capacity was about 3, and batches that are given up after 15 s, neither version recovered within 34 s.
+- Behind a round-robin proxy, each node logs a row with names for each sensor that it sees first. A young fleet then has under half the capacity, with or without a burst.
+
+### Dashboards in a cold start
+
+16 nodes on one core started empty into 0.8 M/s. Without dashboards the p99 was normal after 12 to 16 s, in two runs. With 333 dashboards, the first 16 s had 5 to 95% of that goodput in four runs.
+In the one that went on, seconds 21 to 40 had 1.0 M/s, since the backlog was draining. 32 nodes on one core were overloaded by 1.4 M/s even without dashboards, and had 0.29 M/s without and 0.02 with them. **That target is still missed.**
+
+In the first 8 s queries take about a third of the core: 14% themselves, and the rest in connections to every peer, stacks and first touches. A node has no slow write on record then, and a query stops counting after 200 ms.
+
+| Attempt | Goodput of the first 16 s, M/s; unchanged code |
+|---|---|
+| The wait for the write window and its refusals count as the writes' delay | 0.13, 0.33, 0.43, 0.67; 0.04, 0.55, 0.71, 0.75 |
+| And queries start at 2 per core, and pause until the first write has ended | 0.61, 0.78; 0.71, 0.75 |
