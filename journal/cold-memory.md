@@ -1,6 +1,6 @@
 # Cold code and cold stores in the main job
 
-This continues [read-path-remainder.md](read-path-remainder.md). The aim was 3 million readings per CPU second on `fleet` with 1,000 dashboards, from 2.57.
+This continues [read-path-remainder.md](read-path-remainder.md), and [packets-and-pins.md](packets-and-pins.md) continues it. The aim was 3 million readings per CPU second on `fleet` with 1,000 dashboards, from 2.57.
 **That aim is missed: five changes save about 4% of the CPU time, where 14% were needed.** No answer and no format changed.
 
 ## Method
