@@ -19,4 +19,4 @@
 
 **Still open.** A snapshot that first runs 0.6.0 has its own witness and its original's file times, and 0.6.0 deletes those objects by itself too. So has one that uses its original's witness on the same machine. Neither differs from a restart in anything that 0.6.0 has recorded.
 
-**Test.** `TestOnlyADiskThatHasStayedOnItsMachineIsOlderThanAnUpload`.
+**Test.** `TestOnlyADiskThatHasStayedOnItsMachineIsOlderThanAnUpload`. On real processes, a copy of a 0.6.0 node in two passes deleted both of the original's files before the fix and neither after it. The upgraded original still deletes both.
