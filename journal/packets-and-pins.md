@@ -1,7 +1,7 @@
 # Whole packets, and panels without copies
 
 This continues [cold-memory.md](cold-memory.md). The aim was 1.2 times the main number of 0.6.0, and 3 million readings per CPU second.
-**Both aims are missed: the two changes here save 4 to 7% of the CPU time.** With the other changes of the same day, short runs gained 8 to 22%. No answer and no format changed.
+**Both aims are missed: the two changes here save 4 to 6% of the CPU time.** With the other changes of the same day, short runs gained 8 to 22%. No answer and no format changed.
 
 ## Method
 
