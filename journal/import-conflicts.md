@@ -50,6 +50,23 @@ A dry run of 7 million shuffled readings took 4.7 and 4.8 CPU seconds and 520 Mi
 Rejected without a trial: one parse of the files per partition, which is quadratic, and spilling every reading, which charges ordered files too.
 An overwritten reading no longer carries the final value, so it counts as already stored if the cluster has any value. "Kept" now equals the number of conflicts.
 
+## Rows in random order
+
+Each window of a shuffled file spanned the whole time range, and read all of it.
+
+| Option | |
+|---|---|
+| Sort all readings in a temporary file | It charges ordered files 37 bytes per reading too |
+| One parse of the files per time range | Quadratic as well |
+| **Defer the readings within a range of their series that an earlier window has read** | Chosen. They go to a temporary file, in partitions by time whose bounds come from a sample of the first pass. Ordered files defer nothing |
+
+A partition that exceeds its expected size is compared in several windows, so a poor sample costs time and no memory. The results return to their blocks through a second file. All of it precedes the first write.
+
+| A repeated import of 20 series, shuffled | Before | After |
+|---|---|---|
+| 1.2 million readings, seconds | 4.2, 4.3, 3.8 | 4.6, 4.0, 4.1 |
+| 12 million (one run) | 100, with 384 MiB | 32, with 384 MiB |
+
 ## A deletion before a resumed import
 
 The checkpoint and the batch IDs both say "written" for a reading that was deleted since. Comparing the acknowledged blocks too is not enough:

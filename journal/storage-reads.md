@@ -44,6 +44,41 @@ caching the extracted columns needs about a tenth of that. `fleet` is now bound 
 The cost depends on the phase of the merges. Right after one, only four segments are unmerged, and 5 minutes can reach into a block of
 thousands of rows. Smaller memtables make that more frequent.
 
+## Wide sources
+
+Readers go field by field, and blocks hold all fields of a time range. The fields of a source shared 32 MiB of decoded headers, and each further block had its header and timestamps decoded again for every field.
+
+| Option | |
+|---|---|
+| A larger cache | It only moves the size at which reads become quadratic |
+| Read by time, and sort the readings by field in a temporary file | Not built. It is linear at any size, but a query would need disk space, and its first row would wait for all others |
+| **16 MiB of headers. Each further block keeps its position in its header, and decodes as many of the next fields as fit its share of another 16 MiB** | Chosen. A header is parsed about twice. A block's timestamps are decoded once per 16 MiB of readings |
+
+Seconds on one node with three cores of a shared machine. Old and new ran alternately on the same files:
+
+| Query | Before | After |
+|---|---|---|
+| Export of 3,000 fields with one per line, 1.2 million readings | 0.57, 0.56, 0.48 | 0.51, 0.52, 0.61 |
+| 4 million | 26.5, 27.9, 31.2 | 1.64, 1.38, 1.37 |
+| 40 million | Not run | 11.9, 14.2 |
+| Means of 3,000 fields on every line, 200 million readings (one run) | 29.7 | 5.4 |
+| Means of 67 fields, 100 million readings | 0.67, 0.69, 0.71 | 0.66, 0.75, 0.70 |
+
+Each by itself:
+
+- At 40 million readings the first version took 18.8 and 20.1 s. The guess was the repeated timestamps, but they took under a tenth. A field has three readings per block, and each visit missed the processor's cache five times.
+  A link to the next block in place of two map lookups, and a prefetch along that link, gave the figures above.
+- Decoding long columns ahead only copied them: the means of 67 fields took 0.79 to 0.90 s. Columns of 512 values are now decoded alone.
+- For a tiered source, every field of every block checked the next 16 MiB of the object for chunks to prefetch. Skipping that for columns in memory took the export of 4 million readings from 17.7 and 18.3 s to 1.8 and 1.7.
+
+Rollup jobs use the same reader. The update for 2 million readings of 20,000 fields takes about 2 CPU seconds.
+
+What remains:
+
+- The timestamps of sparse fields are still quadratic, with a thousandth of the former factor. By extrapolation they take half of the time at 400 million readings of one source in one query.
+- Beyond 32,768 further blocks, a block keeps no state, and its header is parsed again for each field.
+- Reads of one series at a time through rollups still parse the headers per series: states without a condition, bins with a step, kept series below the readings floor, and the second pass for sums that cancel. They were not measured.
+
 ## Not built
 
 Merging when a shard is idle, or when reads waste work on overlaps, would remove the remaining cost of resent batches. At the

@@ -99,6 +99,28 @@ With `--after 0s` and panels of the last hour, two runs cost 16%: each upload th
 **Wrong guess: the shared cache would keep prefetched chunks until their use.** On nodes with 64 MiB, queries squeezed it below 1 MB. One node fetched 50 MB/s from 15 MB of objects, and the final checks of `TestRandomFaults` timed out.
 Each reader now holds its own latest requests, and chunks are 32 KiB.
 
+## The cost of `tiering run`
+
+A run on minutes-old data took five times the CPU, mostly for rollups. The guess was that an update rewrites the whole day. It does not, but it costs each series about 6 µs and 165 bytes per replica, however few readings are new,
+and each stub needs one before its install. The run [made a stub of every segment that became due while it lasted](bugs/tiering-run-follows-new-segments.md).
+
+Three nodes on three cores, 2,000 turbines, 24 shards, `--seal-size 128KiB`, `--after 20s`; two runs in a row on each version, under a load that takes 0.26 cores:
+
+| | Before | After |
+|---|---|---|
+| Seconds | 41.2, 35.6 | 5.1, 5.8 |
+| Further CPU seconds | 93, 89 | 8.0, 7.6 |
+| Objects | 195, 185 | 23, 24 |
+| MB of rollups | 723, 693 | 67, 70 |
+
+What remains is one flush, one merge and one update per shard, which is linear in the series and the readings. They run at once, so the CPU use still rises sevenfold for those seconds. With `--after 0s`, which never followed new segments,
+that is 5 to 7 CPU seconds, half of them for the update.
+
+| Option for the rest | Why not |
+|---|---|
+| Pace the run | Not built. Its jobs have the priority of maintenance already, and the command would take longer on idle cores |
+| Install stubs without an update | The update would then download each object on every replica, and fail during an outage of the store |
+
 ## Final rollups: a design, not built
 
 Final rollup files differ in shape between replicas, so they need a second replicated list, keyed by days. The leader would merge a run of them, upload the result and log it. The stub is the file's tail, with the chunk lists

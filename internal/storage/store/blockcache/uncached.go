@@ -15,6 +15,8 @@ const (
 	maxUncachedBlocks = maxDecodedBytes / 2 / uncachedBlockBytes
 	// maxBlockDecodedBytes bounds the share of one, and thus Cache.scratch.
 	maxBlockDecodedBytes = 256 << 10
+	// A column with minLongColumnValues is decoded alone, because a copy of it costs more than its timestamps.
+	minLongColumnValues = 512
 	// minDecodedFields is the least number of fields whose header entries are read for uncachedBlock.decoded.
 	minDecodedFields = 64
 )
@@ -98,6 +100,9 @@ func (s *Series) decodeNextFields(cache *Cache, reader *segment.Reader, extent s
 	block.firstIndex, block.decoded = current, decodedFields{}
 	if err := reader.ReadColumnRange(&s.header.columns, extent, &block.position, fields[0], fields[len(fields)-1]); err != nil {
 		return err
+	}
+	if index, found := s.header.columns.FindField(s.Field); found && s.header.columns.CountMinValues(index) >= minLongColumnValues {
+		return nil
 	}
 	totalBytes := maxDecodedBytes - uncachedBlockBytes*len(cache.uncachedBlocks)
 	maxBytes := min(totalBytes/len(cache.uncachedBlocks), totalBytes-cache.decodedBytes, maxBlockDecodedBytes)
