@@ -75,6 +75,8 @@ Rollup jobs use the same reader. The update for 2 million readings of 20,000 fie
 
 What remains:
 
+- A source whose headers take 16 to 32 MiB is slower than before: the means of 120 million readings in 3,000 dense fields took 1.45 s, and now take 2.4 (2.8 before the blocks reused their buffers).
+  With 32 MiB of headers and 8 of decoded fields they took 1.45 s again. That was rejected, because a query would need more memory than before, which a node of 512 MiB may refuse.
 - The timestamps of sparse fields are still quadratic, with a thousandth of the former factor. By extrapolation they take half of the time at 400 million readings of one source in one query.
 - Beyond 32,768 further blocks, a block keeps no state, and its header is parsed again for each field.
 - Reads of one series at a time through rollups still parse the headers per series: states without a condition, bins with a step, kept series below the readings floor, and the second pass for sums that cancel. They were not measured.

@@ -58,12 +58,19 @@ func (d *decodedFields) sumCapacity() int {
 	return decodedFieldBytes*cap(d.ends) + 8*cap(d.timestamps) + cap(d.values.Kinds) + 8*cap(d.values.Bits) + cap(d.values.Text)
 }
 
-// clone returns a copy without the spare capacity of d.
-func (d *decodedFields) clone() decodedFields {
-	return decodedFields{
-		firstIndex: d.firstIndex, ends: slices.Clone(d.ends), timestamps: slices.Clone(d.timestamps),
-		values: codec.Column{Kinds: slices.Clone(d.values.Kinds), Bits: slices.Clone(d.values.Bits), Text: slices.Clone(d.values.Text)},
+// copyFrom replaces the contents of d with those of other. It adds no spare capacity.
+func (d *decodedFields) copyFrom(other *decodedFields) {
+	d.firstIndex, d.ends, d.timestamps = other.firstIndex, copySlice(d.ends, other.ends), copySlice(d.timestamps, other.timestamps)
+	from, to := &other.values, &d.values
+	to.Kinds, to.Bits, to.Text = copySlice(to.Kinds, from.Kinds), copySlice(to.Bits, from.Bits), copySlice(to.Text, from.Text)
+}
+
+// copySlice returns a copy of src, in the memory of dst if that suffices.
+func copySlice[Element any](dst, src []Element) []Element {
+	if cap(dst) < len(src) {
+		return slices.Clone(src)
 	}
+	return append(dst[:0], src...)
 }
 
 // decodeFields appends the leading fields to dst while its length stays within maxBytes. s.header.timestamps must be empty or belong to columns.

@@ -96,21 +96,25 @@ func (s *Series) readUncachedBlock(cache *Cache, reader *segment.Reader, extent 
 func (s *Series) decodeNextFields(cache *Cache, reader *segment.Reader, extent segment.Extent, block *uncachedBlock, current int) error {
 	fields := cache.fields[current:]
 	fields = fields[:min(len(fields), max(minDecodedFields, 4*len(block.decoded.ends)))]
-	cache.decodedBytes -= block.decoded.sumCapacity()
-	block.firstIndex, block.decoded = current, decodedFields{}
+	block.firstIndex = current
 	if err := reader.ReadColumnRange(&s.header.columns, extent, &block.position, fields[0], fields[len(fields)-1]); err != nil {
 		return err
 	}
 	if index, found := s.header.columns.FindField(s.Field); found && s.header.columns.CountMinValues(index) >= minLongColumnValues {
 		return nil
 	}
+	otherBytes := cache.decodedBytes - block.decoded.sumCapacity()
 	totalBytes := maxDecodedBytes - uncachedBlockBytes*len(cache.uncachedBlocks)
-	maxBytes := min(totalBytes/len(cache.uncachedBlocks), totalBytes-cache.decodedBytes, maxBlockDecodedBytes)
+	maxBytes := min(totalBytes/len(cache.uncachedBlocks), totalBytes-otherBytes, maxBlockDecodedBytes)
 	cache.scratch.reset(current)
 	if err := s.decodeFields(&cache.scratch, reader, &s.header.columns, fields, maxBytes); err != nil {
 		return err
 	}
-	block.decoded = cache.scratch.clone()
-	cache.decodedBytes += block.decoded.sumCapacity()
+	// A quarter more than the share allows for the allocator's size classes.
+	if block.decoded.copyFrom(&cache.scratch); block.decoded.sumCapacity() > maxBytes+maxBytes/4 {
+		block.decoded = decodedFields{}
+		block.decoded.copyFrom(&cache.scratch)
+	}
+	cache.decodedBytes = otherBytes + block.decoded.sumCapacity()
 	return nil
 }
