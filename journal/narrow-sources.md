@@ -1,7 +1,7 @@
 # Two million sources of one sensor each
 
 Telegraf makes a source of each sensor, with a value and its quality. This continues [small-blocks.md](small-blocks.md).
-The aim was 1.5 times the readings per CPU second of 0.6.0 (2551e67a) on `narrow` with 2 million series. **It is missed: the gain is 1.1 to 1.36 in alternating runs, and 1.34 by profile.** No format changed.
+The aim was 1.5 times the readings per CPU second of 0.6.0 (2551e67a) on `narrow` with 2 million series. **It is missed: the gain is 1.08 to 1.36 in alternating runs, 1.2 on average, and 1.34 by profile.** No format changed.
 
 ## Method
 
@@ -34,7 +34,7 @@ Figures are from the scaled profiles unless stated.
 
 | Change | Gain by itself |
 |---|---|
-| **A flush keeps a copy of each small source's newest row** (`latest.flushedRows`, 33 bytes per source, evictable). After each seal, a panel had read a segment's block per source, and built a cache entry of about 300 bytes with many pointers | Entries in queries 162 → 0, their update at a flush 56 → 18, GC 65 → 30 |
+| **A flush keeps a copy of each small source's newest row** (`latest.flushedRows`, 33 bytes per source, evictable). After each seal, a panel had read a segment's block per source, and built a cache entry of about 300 bytes with many pointers | Entries in queries 162 → 5, their update at a flush 56 → 18, GC 65 → 30 |
 | A small source is read from any memtable, past late rows, after a prefetch. Its name order survives the reader's reuse | 169 → 107 |
 | Two series are printed without a layout, and a key that differs in one plain value patches the previous label text | 148 → 104 |
 | A flush decodes a small source's rows in place, and skips a repeated quality. Up to 20 decimals become Rice codes of deltas in scalar code | `BenchmarkWritePath/narrow`, both programs on one vCPU: 106, 120 → 82, 94, with equal file sizes. `history` 36 → 32 |
@@ -51,12 +51,12 @@ Thousands of readings per CPU second, alternating. Runs with 2 million series me
 
 | Load | 0.6.0 | After | Write p99 in ms |
 |---|---|---|---|
-| 30,000 turbines, 200 dashboards | 399, 355, 415 | 543, 451, 458 | 72, 84, 73 → 54, 75, 58 |
+| 30,000 turbines, 200 dashboards | 399, 355, 415, 373 | 543, 451, 458, 405 | 72, 84, 73, 74 → 54, 75, 58, 73 |
 | The same without dashboards | 520 | 557 | 66 → 78 |
 | 7,500 turbines at 0.7 M/s, 200 dashboards | 330, 438 | 458, 437 | 2,114, 541 → 483, 448 |
 | The same, with every write handled as Telegraf's | | 492, 430 | 1,606, 835 |
 
-The last three rows are within the machine's noise, and the two with 7,500 turbines were near its capacity. Telegraf's `User-Agent` costs a few comparisons; only a body of several MiB is also kept in its compressed form.
+The first three runs after the change are of 5eb4616b, and all others of d141b825. The last three rows are within the machine's noise, and the two with 7,500 turbines were near its capacity. Telegraf's `User-Agent` costs a few comparisons; only a body of several MiB is also kept in its compressed form.
 A last run with 2 million series passed the data check, which compares panels too. Two clusters side by side, which would have cancelled the noise, overloaded the four vCPUs.
 
 ## Tried, and wrong guesses
@@ -70,7 +70,7 @@ A last run with 2 million series passed the data check, which compares panels to
 
 ## What stands in the way
 
-The target needs 1,895 ns, or 230 less. The profile is flat: after gunzip's loop (3.5%), no function of the program has 3%.
+The target needs 1,895 ns, or 230 less. The profile is flat: after copies and gunzip's loop (3.5% each), no function in user space has 3%.
 A flush still takes about 1 µs for a source's eight rows, a panel 0.3 µs to read a source and 0.35 to print and send it, and the atomic store that publishes a row 8 ns on each replica.
 All of these follow the number of sources or rows, so the rest needs a device's sensors in one row and one block. That changes the formats of rows, segments and rollups.
 A first merge, which these runs lack, takes another 56 to 67 ns per reading and replica in `BenchmarkWritePath`.
