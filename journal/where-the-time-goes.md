@@ -128,7 +128,7 @@ The check compared 2,025,346 series, 30 million single readings and 1,820 dashbo
 | 990 to 995 | All nodes lose power | 991 to 1,007 | Connection refused; starting; overloaded |
 
 No shard had enough data for an upload of its own accord, so `tiering run` was called six times. Three calls took 99 to 117 s, and three were ended after 120 s, each with a fault of nodes in that time.
-During the last, the servers wrote 112 MB/s of rollups beside 12 MB/s of flushes, on 25 cores; a minute before, they used 4.8. The cause was not profiled. A guess: each small object forces an update of the whole day's rollups.
+During the last, the servers wrote 112 MB/s of rollups beside 12 MB/s of flushes, on 25 cores; a minute before, they used 4.8. The run [followed the segments that became due meanwhile](bugs/tiering-run-follows-new-segments.md), and each took an update of all series' rollups.
 
 ## Not run: 1,000 machines
 
