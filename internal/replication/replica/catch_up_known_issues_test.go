@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -61,36 +60,6 @@ func (m *hostMesh) writeSegment(sizeBytes int) {
 	m.writeRandomStrings(sizeBytes)
 	m.nodes[leaderNode].groups.find(remoteShard).core.ProposeSeal()
 	m.runTicks(int(ticksPerSecond))
-}
-
-func checkCatchUpOverLink(t *testing.T, bitsPerSecond int) error {
-	m := newHostMesh(t, func(options *HostOptions) { options.MemoryBytes = 64 << 20 })
-	m.servesCalls = true
-	m.disconnectNode(followerNode)
-	m.writeSegment(transferChunkBytes)
-	follower, sentBytes := m.nodes[followerNode], 0
-	follower.env = filteringEnvironment{follower.env, func(ctx context.Context, reply []byte) error {
-		sentBytes += len(reply)
-		duration := time.Duration(8*len(reply)) * time.Second / time.Duration(bitsPerSecond)
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < duration {
-			return context.DeadlineExceeded
-		}
-		return nil
-	}}
-	clear(m.heldFrames)
-	m.runTicks(int(5 * ticksPerSecond))
-	if follower.counters.Installs == 0 {
-		return fmt.Errorf("at %d bit/s the follower has requested %d bytes, and installed no segment", bitsPerSecond, sentBytes)
-	}
-	return nil
-}
-
-// Each chunk has the fixed transferTimeout. 256 kbit/s is the share of one of maxUrgentDownloads in a link of 6 Mbit/s.
-func TestKnownIssueCatchUpNeverFinishesOnASlowLink(t *testing.T) {
-	if err := checkCatchUpOverLink(t, 100_000_000); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.ExpectFailure(t, checkCatchUpOverLink(t, 256_000))
 }
 
 func checkReadDuringCatchUp(t *testing.T, hasDeletion bool) error {

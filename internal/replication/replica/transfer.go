@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/failpoint"
+	"github.com/juniper-grid/sensorlog/internal/sys/pacing"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
@@ -31,6 +32,9 @@ const (
 	transferRetryTicks = 2 * HeartbeatTicks
 )
 
+// chunkPolicy keeps a chunk well within transferTimeout and leaseTicks. At 256 kbit/s, maxUrgentDownloads chunks of MinBytes take 6 s.
+var chunkPolicy = pacing.Policy{MinBytes: 8 << 10, TargetDuration: transferTimeout / 5}
+
 // groupTransfer is a group's state as the receiver of segments.
 type groupTransfer struct {
 	offer       consensus.SegmentOffer
@@ -38,6 +42,10 @@ type groupTransfer struct {
 	retryTick   uint64
 	download    *download
 	lacksSpace  bool // See Status.LacksDownloadSpace.
+	// windowBytes is the size of the next chunk by chunkPolicy. It was measured for windowPeer, and is valid until windowExpiry.
+	windowBytes  int64
+	windowPeer   topology.NodeID
+	windowExpiry uint64
 	// isInstalling suspends apply and seal while the store switches its manifest.
 	isInstalling bool
 	// uncertainIndex is the greatest last index of a failed install, whose manifest a restart may bring up.
@@ -316,7 +324,12 @@ func (r *segmentReceiver) fetchChunk(d *download) {
 		r.paused = append(r.paused, d)
 		return
 	}
-	size := min(remaining, transferChunkBytes, max(r.maintenance.sealBytes/4, r.options.MemoryBytes/chunkMemoryDivisor)+1)
+	t, startTick := &d.group.transfer, r.now
+	if t.windowPeer != d.from || r.now >= t.windowExpiry {
+		t.windowBytes, t.windowPeer = chunkPolicy.MinBytes, d.from
+	}
+	t.windowExpiry = 0 // A chunk that fails resets the window.
+	size := min(remaining, t.windowBytes, transferChunkBytes, max(r.maintenance.sealBytes/4, r.options.MemoryBytes/chunkMemoryDivisor)+1)
 	if !d.isUrgent {
 		r.budgetBytes -= size
 	}
@@ -334,6 +347,8 @@ func (r *segmentReceiver) fetchChunk(d *download) {
 	}, func(d *download) {
 		r.counters.ReceivedSegmentBytes += size
 		d.receivedBytes += size
+		t.windowBytes = chunkPolicy.ResizeWindow(t.windowBytes, size, time.Duration(r.now-startTick)*TickInterval)
+		t.windowExpiry = r.now + leaseTicks
 		r.fetchChunk(d)
 	})
 }
