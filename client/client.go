@@ -33,7 +33,7 @@ type Config struct {
 	DisableRouting bool
 
 	// MaxInFlight bounds the batches that are being sent. With 1, every batch is
-	// acknowledged before the next one starts. Default: 16.
+	// acknowledged before the next one starts. A slow link gets fewer at once. Default: 16.
 	MaxInFlight int
 	// MaxQueuedBytes bounds the unacknowledged batches; Send waits for room. Default:
 	// 256 MiB of memory, or 4 GiB of disk with SpoolDirectory.
@@ -41,7 +41,7 @@ type Config struct {
 	// SpoolDirectory, if set, keeps each batch on disk from Send until its acknowledgment.
 	// A new Client first sends the batches that it finds there.
 	SpoolDirectory string
-	// RequestTimeout bounds one attempt, upload included. Default: 1 minute.
+	// RequestTimeout ends an attempt that has neither sent nor received a byte for that long. Default: 1 minute.
 	RequestTimeout time.Duration
 	// SplitLargeBatches delivers a batch that gets status 413 in pieces, in order and each row at most once, but not
 	// atomically. Every Client that sends one Batch.ID must have the same setting.
@@ -76,6 +76,7 @@ type Client struct {
 	enqueueMutex sync.Mutex
 	wake         chan struct{}
 	overlaps     overlapIndex
+	uploads      *uploadWindow
 
 	mutex      sync.Mutex
 	queue      []*Receipt // Not yet dispatched, oldest first.
@@ -101,7 +102,7 @@ func New(config Config) (*Client, error) {
 		config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 4<<30)
 	}
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 256<<20)
-	c := &Client{config: config, wake: make(chan struct{}, 1), unfinished: map[*Receipt]struct{}{}}
+	c := &Client{config: config, wake: make(chan struct{}, 1), unfinished: map[*Receipt]struct{}{}, uploads: newUploadWindow(config.RequestTimeout)}
 	var err error
 	c.cluster, err = newCluster(&c.config)
 	if err != nil {

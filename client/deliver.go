@@ -19,6 +19,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/sys/pacing"
 )
 
 // RefusedRowsError lists the rows of a batch that the cluster will not store,
@@ -210,6 +211,14 @@ func waitBeforeRetry(ctx context.Context, failureCount int) bool {
 
 // runAttempt sends each unfinished part once.
 func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
+	// The wait precedes the choice of the node and the encoding, which use what earlier attempts have learned.
+	admitted, err := d.client.uploads.admitUpload(d.client.ctx, len(d.rows))
+	if err != nil {
+		return false, err
+	}
+	defer func() { // A later attempt or a successor may send only some of d.rows.
+		d.client.uploads.releaseUpload(admitted, err == nil && attempt == 0 && d.predecessor == nil && !d.changesShards, time.Now())
+	}()
 	d.client.cluster.renewSelection()
 	current, err := d.client.cluster.openSession(d.client.ctx)
 	if err != nil {
@@ -318,14 +327,29 @@ func (d *delivery) postParts(target *node, request *binarywrite.Request, connect
 	return results, err
 }
 
-// post makes one binary request.
+// minWatchedBodyBytes is the size from which an upload reports progress. That costs a separate write of the header.
+const minWatchedBodyBytes = 64 << 10
+
+// post makes one binary request, which fails after Config.RequestTimeout without progress.
 func (d *delivery) post(target *node, request call, decode func(encoded []byte) error) error {
-	cluster := d.client.cluster
-	ctx, cancel := context.WithTimeout(cluster.ctx, d.client.config.RequestTimeout)
-	defer cancel()
+	cluster, timeout := d.client.cluster, d.client.config.RequestTimeout
+	ctx, cancel := context.WithCancelCause(cluster.ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	if len(request.body) >= minWatchedBodyBytes {
+		drainTimeout := max(timeout, timeout+d.client.uploads.estimateDrainDuration(len(request.body))) // The sum may overflow.
+		request.onUploadProgress = func(remainingBytes int) {
+			if remainingBytes > 0 {
+				timer.Reset(timeout)
+			} else {
+				timer.Reset(drainTimeout)
+			}
+		}
+	}
 	request.contentType = binarywrite.ContentType
 	return cluster.call(ctx, target, request, func(body io.Reader) error {
-		encoded, err := io.ReadAll(io.LimitReader(body, maxResultsBytes))
+		encoded, err := io.ReadAll(io.LimitReader(pacing.ProgressReader{Source: body, OnProgress: func() { timer.Reset(timeout) }}, maxResultsBytes))
 		if err != nil {
 			return err
 		}

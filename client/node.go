@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/sys/pacing"
 )
 
 const (
@@ -71,6 +72,13 @@ type call struct {
 	acceptsAnyCluster, isRead  bool
 	isFromEarlierSpool         bool
 	connectionCount            *atomic.Int32 // If set, it counts the connections that the request gets.
+	// onUploadProgress, if set, is called whenever the connection takes a piece of body.
+	onUploadProgress func(remainingBytes int)
+}
+
+func (request call) openWatchedBody() io.ReadCloser {
+	body := bytes.NewReader(request.body)
+	return io.NopCloser(pacing.ProgressReader{Source: body, OnProgress: func() { request.onUploadProgress(body.Len()) }})
 }
 
 var errUnresponsive = errors.New("the node does not answer pings, although another does")
@@ -87,7 +95,8 @@ func (c *cluster) call(parent context.Context, target *node, request call, consu
 	stopWaiting()
 	if err != nil {
 		refusal, answered := errors.AsType[*StatusError](err)
-		if !answered && !errors.Is(parent.Err(), context.Canceled) {
+		isCanceled := errors.Is(parent.Err(), context.Canceled) && !errors.Is(context.Cause(parent), context.DeadlineExceeded)
+		if !answered && !isCanceled {
 			target.isUp.Store(false)
 		} else if answered && refusal.StatusCode >= http.StatusInternalServerError {
 			target.markUnavailable()
@@ -113,6 +122,10 @@ func (c *cluster) send(ctx context.Context, target *node, request call) (*http.R
 	outgoing, err := http.NewRequestWithContext(ctx, method, target.url+request.path, bytes.NewReader(request.body))
 	if err != nil {
 		return nil, err
+	}
+	if request.onUploadProgress != nil {
+		outgoing.Body = request.openWatchedBody()
+		outgoing.GetBody = func() (io.ReadCloser, error) { return request.openWatchedBody(), nil }
 	}
 	if request.contentType != "" {
 		outgoing.Header.Set("Content-Type", request.contentType)

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+)
+
+// simulatedLink is an uplink that its requests share fairly, in the simulated time of synctest.
+type simulatedLink struct {
+	handler       http.Handler
+	bitsPerSecond atomic.Int64 // With 0, a write gets no answer.
+	roundTrip     time.Duration
+	// isBuffered makes it accept a whole body at once, as a tunnel does.
+	isBuffered bool
+	wire       chan struct{}
+}
+
+func (l *simulatedLink) RoundTrip(request *http.Request) (*http.Response, error) {
+	const packetBytes = 16 << 10
+	ctx := request.Context()
+	var source io.Reader = http.NoBody
+	if request.Body != nil {
+		source = request.Body
+	}
+	if l.isBuffered {
+		buffered, _ := io.ReadAll(source) // It is in memory.
+		source = bytes.NewReader(buffered)
+	}
+	if l.bitsPerSecond.Load() == 0 && request.Method == http.MethodPost && request.URL.Path == binarywrite.Path {
+		<-ctx.Done()
+	}
+	var received bytes.Buffer
+	for count := int64(packetBytes); count == packetBytes && ctx.Err() == nil; {
+		count, _ = io.CopyN(&received, source, packetBytes)
+		if rate := l.bitsPerSecond.Load(); rate > 0 {
+			l.wire <- struct{}{}
+			time.Sleep(time.Duration(8 * count * int64(time.Second) / rate))
+			<-l.wire
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	time.Sleep(l.roundTrip)
+	forwarded, recorder := request.Clone(ctx), httptest.NewRecorder()
+	forwarded.Body = io.NopCloser(&received)
+	l.handler.ServeHTTP(recorder, forwarded)
+	response := recorder.Result()
+	response.ContentLength = int64(recorder.Body.Len())
+	return response, nil
+}
+
+// linkTest is a Client with default timeouts behind a simulatedLink.
+type linkTest struct {
+	*testing.T
+	link         *simulatedLink
+	client       *Client
+	timeoutCount atomic.Int32
+	// isNodeDown is the node's state at the last timeout.
+	isNodeDown atomic.Bool
+	batchCount int
+}
+
+func runLinkTest(t *testing.T, name string, bitsPerSecond int64, run func(*linkTest)) {
+	t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			test := &linkTest{T: t, link: &simulatedLink{handler: newFakeCluster(&ingesttest.Engine{}), wire: make(chan struct{}, 1)}}
+			test.link.bitsPerSecond.Store(bitsPerSecond)
+			test.client, _ = startClient(t, Config{URLs: []string{"http://node"}, DisableRouting: true, OnError: func(err error) {
+				if errors.Is(err, context.DeadlineExceeded) {
+					test.timeoutCount.Add(1)
+					test.isNodeDown.Store(!test.client.cluster.seeds[0].isUp.Load())
+				}
+			}})
+			test.client.cluster.httpClient.Transport = test.link
+			run(test)
+			_ = test.client.Close() // A test may abandon batches.
+			time.Sleep(time.Minute) // The pings and probes end.
+		})
+	})
+}
+
+// sendBatches queues count batches of about sizeBytes that do not overlap.
+func (test *linkTest) sendBatches(count, sizeBytes int) {
+	source, err := NewSource("", "m", map[string]string{"turbine": "t1"})
+	requireNoError(test, err)
+	field := String("spectrum", strings.Repeat("x", 32<<10))
+	for range count {
+		var batch Batch
+		test.batchCount++
+		for batch.SizeBytes() < sizeBytes {
+			requireNoError(test, batch.Add(source, time.Unix(int64(test.batchCount), int64(batch.Len())), field))
+		}
+		_, err := test.client.Send(test.Context(), &batch)
+		requireNoError(test, err)
+	}
+}
+
+// requireDrain fails unless all batches are acknowledged within timeout of simulated time.
+func (test *linkTest) requireDrain(timeout time.Duration, expectedTimeoutCount int32) {
+	test.Helper()
+	ctx, cancel := context.WithTimeout(test.Context(), timeout)
+	defer cancel()
+	requireNoError(test, test.client.Flush(ctx))
+	if actual := test.timeoutCount.Load(); actual != expectedTimeoutCount {
+		test.Errorf("%d attempts have timed out, expected %d", actual, expectedTimeoutCount)
+	}
+}
+
+// computeDrainTimeout returns the time for sizeBytes at 70% of bitsPerSecond.
+func computeDrainTimeout(sizeBytes, bitsPerSecond int) time.Duration {
+	return time.Duration(8 * float64(sizeBytes) / (0.7 * float64(bitsPerSecond)) * float64(time.Second))
+}
+
+func TestBacklogDrainsOverASlowLink(t *testing.T) {
+	const largeBytes = 2 << 20 // At 256 kbit/s it takes longer than RequestTimeout.
+	runLinkTest(t, "uploads finish in turn", 2_000_000, func(test *linkTest) {
+		test.link.isBuffered = true
+		test.sendBatches(16, 1<<20)
+		test.requireDrain(computeDrainTimeout(16<<20, 2_000_000), 0)
+	})
+	runLinkTest(t, "progress restarts the timeout", 256_000, func(test *linkTest) {
+		test.sendBatches(2, largeBytes)
+		test.requireDrain(computeDrainTimeout(2*largeBytes, 256_000), 0)
+	})
+	runLinkTest(t, "a buffer hides the progress", 256_000, func(test *linkTest) {
+		test.link.isBuffered = true
+		test.sendBatches(3, largeBytes)
+		test.requireDrain(computeDrainTimeout(3*largeBytes, 256_000), 1)
+	})
+	runLinkTest(t, "the link returns slower after an outage", 1e9, func(test *linkTest) {
+		test.link.isBuffered = true
+		test.sendBatches(4, 1<<20)
+		test.requireDrain(time.Second, 0)
+		time.Sleep(2 * time.Minute)
+		test.link.bitsPerSecond.Store(256_000)
+		test.sendBatches(8, 512<<10)
+		test.requireDrain(computeDrainTimeout(4<<20, 256_000), 0)
+	})
+}
+
+func TestUploadWindowOpensOnAFastLink(t *testing.T) {
+	runLinkTest(t, "long round trip", 1e10, func(test *linkTest) {
+		test.link.roundTrip = time.Second
+		test.sendBatches(16, 512<<10)
+		test.requireDrain(7*test.link.roundTrip, 0)
+	})
+}
+
+func TestSilentNodeTimesOutAfterRequestTimeout(t *testing.T) {
+	runLinkTest(t, "buffered upload", 0, func(test *linkTest) {
+		test.link.isBuffered = true
+		test.sendBatches(1, 1<<20)
+		time.Sleep(time.Minute + time.Millisecond)
+		if actual := test.timeoutCount.Load(); actual != 1 || !test.isNodeDown.Load() {
+			test.Errorf("%d attempts have timed out, expected 1 that marks the node as down", actual)
+		}
+	})
+}
