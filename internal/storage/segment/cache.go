@@ -21,6 +21,8 @@ type Cache struct {
 	stubTables  *cache.Cache[uint64, *stubTable]    // By file ID.
 	objects     objectCache
 	lastFileID  atomic.Uint64
+	// hasSeenDamage is set before a file becomes Damaged, and is never cleared.
+	hasSeenDamage atomic.Bool
 
 	maxOpenFiles int
 	openMutex    sync.Mutex
@@ -47,6 +49,9 @@ func NewCache(budget *memory.Budget, maxOpenFiles int) *Cache {
 		maxOpenFiles: max(1, maxOpenFiles),
 	}
 }
+
+// HasSeenDamage reports false only if no file of the cache is Damaged.
+func (c *Cache) HasSeenDamage() bool { return c.hasSeenDamage.Load() }
 
 // find returns a cached value, which must not be modified.
 func (c *Cache) find(key cacheKey) (value []byte, found bool) { return c.values.Get(key) }

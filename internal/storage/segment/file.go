@@ -77,6 +77,7 @@ func (f *File) ReportCorruption(cause error) error {
 	if f.isObject {
 		return wrapObjectError(f.path, fmt.Errorf("%w: %w", ErrCorruption, cause))
 	}
+	f.cache.hasSeenDamage.Store(true)
 	f.damaged.Store(true)
 	if errors.Is(cause, ErrCorruption) {
 		return fmt.Errorf("file %s: %w", f.path, cause)
@@ -121,7 +122,11 @@ func (f *File) readUnverified(dst []byte, offset int64) (err error) {
 	}
 	if f.handle == nil {
 		handle, err := f.fileSystem.Open(f.path)
-		f.isUnopenable.Store(isPersistent(err) && !f.isObject)
+		isUnopenable := isPersistent(err) && !f.isObject
+		if isUnopenable {
+			f.cache.hasSeenDamage.Store(true)
+		}
+		f.isUnopenable.Store(isUnopenable)
 		if err != nil {
 			return err
 		}

@@ -113,6 +113,9 @@ func (s *Store) Durable() Position {
 // DamagedRanges returns the log ranges of the segments in which corruption was found and that intact ones
 // do not cover yet. Where an intact segment covers the start of such a range, only the rest is returned.
 func (s *Store) DamagedRanges() []IndexRange {
+	if !s.shared.cache.HasSeenDamage() { // Each replica polls several times per second, and a node may have thousands of segments.
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var ranges []IndexRange
