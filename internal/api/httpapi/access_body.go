@@ -9,7 +9,7 @@ import (
 )
 
 // authorizedBody is a request body that checks the request's token again at its end, which may follow the header by
-// uploadTimeout. If the token has been revoked meanwhile, Read returns a bodyRefusalError instead of io.EOF.
+// minutes. If the token has been revoked meanwhile, Read returns a bodyRefusalError instead of io.EOF.
 // Every handler reads the whole body before it acts.
 type authorizedBody struct {
 	io.ReadCloser

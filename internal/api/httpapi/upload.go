@@ -12,9 +12,11 @@ import (
 const (
 	uploadTimeout      = 5 * time.Minute
 	uploadStallTimeout = 30 * time.Second // Without any data.
+	// uploadTimePerByte extends uploadTimeout, so that a body of any legal size passes a link of 128 kbit/s.
+	uploadTimePerByte = time.Second / 16_000
 )
 
-// uploadReader is a request body that fails after stallTimeout without data, or at deadline.
+// uploadReader is a request body that fails after stallTimeout without data, or at deadline, which each received byte postpones.
 type uploadReader struct {
 	io.ReadCloser
 	controller   *http.ResponseController
@@ -43,6 +45,7 @@ func (r *uploadReader) Read(buffer []byte) (count int, err error) {
 			r.err = errUploadAborted
 		} else {
 			count, r.err = r.ReadCloser.Read(buffer)
+			r.deadline = r.deadline.Add(time.Duration(count) * uploadTimePerByte)
 		}
 		if r.err != nil {
 			r.endWait()

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
 	"time"
 )
@@ -34,4 +35,13 @@ func TestUploadTimesOutOnlyWithoutProgress(t *testing.T) {
 		response.Body.Close()
 	}
 	<-finished
+}
+
+func TestUploadDeadlineOutlastsALargeBodyOnASlowLink(t *testing.T) {
+	const sizeBytes, bytesPerSecond = 16 << 20, 256_000 / 8
+	expected := time.Now().Add(sizeBytes / bytesPerSecond * time.Second)
+	reader := newUploadReader(httptest.NewRecorder(), io.NopCloser(strings.NewReader(strings.Repeat("m", sizeBytes))), time.Minute)
+	if _, err := io.Copy(io.Discard, reader); err != nil || reader.deadline.Before(expected) {
+		t.Errorf("the deadline is %v with error %v, expected at least %v", reader.deadline, err, expected)
+	}
 }
