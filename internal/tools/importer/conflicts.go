@@ -38,6 +38,10 @@ const (
 	surplusFactor    = 4
 	surplusAllowance = 20_000
 	timeSplitCount   = 16
+	// It is also abandoned after maxQueryDuration, so that on a slow link none reaches the nodes' query timeout of 5 minutes.
+	maxQueryDuration = time.Minute
+	// readingsPerClockCheck is the interval at which a query's duration is checked.
+	readingsPerClockCheck = 256
 	// maxConflictExamples is the number of conflicts that an error lists.
 	maxConflictExamples = 5
 )
@@ -242,7 +246,8 @@ func (c *comparison) compareByTime(ctx context.Context, readings []comparedReadi
 	return nil
 }
 
-// querySelection reads the time range of readingsBySeries, whose values ascend by timestamp. It gives up if the cluster has far more readings there.
+// querySelection reads the time range of readingsBySeries, whose values ascend by timestamp. It gives up if the cluster has far more readings there,
+// or after queryDuration. The readings that it has found by then are not queried again.
 func (c *comparison) querySelection(ctx context.Context, selector string, readingsBySeries map[uint32][]comparedReading) (isComplete bool, err error) {
 	times := row.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}
 	remainingCount := surplusAllowance
@@ -256,6 +261,7 @@ func (c *comparison) querySelection(ctx context.Context, selector string, readin
 	var labels client.Labels
 	var unvisited []comparedReading
 	var recordError error
+	deadline := time.Now().Add(c.queryDuration)
 	err = c.visitStored(ctx, c.Client.Readings, selector, times, func(stored client.Reading) bool {
 		if reflect.ValueOf(stored.Labels).Pointer() != reflect.ValueOf(labels).Pointer() { // The readings of a series share one map.
 			labels, unvisited = stored.Labels, nil
@@ -271,6 +277,9 @@ func (c *comparison) querySelection(ctx context.Context, selector string, readin
 			}
 		}
 		remainingCount--
+		if remainingCount%readingsPerClockCheck == 0 && times.Min < times.Max && time.Now().After(deadline) {
+			remainingCount = 0
+		}
 		return remainingCount > 0
 	})
 	return remainingCount > 0, cmp.Or(err, recordError)

@@ -21,8 +21,8 @@ const firstTimestamp = 1_700_000_000_000_000_000
 // findStoredValue returns the value of the series v at an offset from firstTimestamp, or 0 if the test's cluster has none.
 func findStoredValue(offset int64) int64 { return offset % 3 }
 
-// startStoredServer serves findStoredValue for the offsets below rowCount, and counts the readings that it sends.
-func startStoredServer(t *testing.T, rowCount int64, sentCount *atomic.Int64) *httptest.Server {
+// startStoredServer serves findStoredValue for the offsets below rowCount, and counts its queries and the readings that it sends.
+func startStoredServer(t *testing.T, rowCount int64, sentCount, queryCount *atomic.Int64) *httptest.Server {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("X-Influxdb-Build", "sensorlog")
 		start, _ := time.Parse(time.RFC3339Nano, request.FormValue("start"))
@@ -35,6 +35,7 @@ func startStoredServer(t *testing.T, rowCount int64, sentCount *atomic.Int64) *h
 			http.Error(response, "unknown format", http.StatusBadRequest)
 			return
 		}
+		queryCount.Add(1)
 		first := start.UnixNano() - firstTimestamp
 		if strings.HasSuffix(request.URL.Path, "/latest") {
 			first = rowCount - 1
@@ -52,16 +53,16 @@ func startStoredServer(t *testing.T, rowCount int64, sentCount *atomic.Int64) *h
 }
 
 // countComparedReadings compares a file with one window per block, checks the omissions of every block, and returns the number of
-// readings that the cluster has sent. offsets is a permutation of those below its length, which is a multiple of 3.
-func countComparedReadings(t *testing.T, offsets []int) int64 {
+// readings that the cluster has sent, and of its queries. offsets is a permutation of those below its length, which is a multiple of 3.
+func countComparedReadings(t *testing.T, offsets []int, queryDuration time.Duration) (int64, int64) {
 	requireNoError := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	var sentCount atomic.Int64
-	connection, err := client.New(client.Config{URLs: []string{startStoredServer(t, int64(len(offsets)), &sentCount).URL}})
+	var sentCount, queryCount atomic.Int64
+	connection, err := client.New(client.Config{URLs: []string{startStoredServer(t, int64(len(offsets)), &sentCount, &queryCount).URL}})
 	requireNoError(err)
 	defer connection.Close()
 
@@ -75,7 +76,7 @@ func countComparedReadings(t *testing.T, offsets []int) int64 {
 	requireNoError(err)
 	defer reader.CloseFiles(files)
 	j := newJob(&config, files)
-	j.windowLimit = 3500
+	j.windowLimit, j.queryDuration = 3500, queryDuration
 	defer j.duplicates.overwritten.discardRecords()
 	requireNoError(j.surveyFiles(t.Context(), nil))
 	c, err := j.compareFiles(t.Context(), newCheckpoint())
@@ -102,13 +103,21 @@ func countComparedReadings(t *testing.T, offsets []int) int64 {
 		}
 		return nil
 	}))
-	return sentCount.Load()
+	return sentCount.Load(), queryCount.Load()
 }
 
 func TestComparisonOfUnsortedRowsReadsTheStoredRangeTwice(t *testing.T) {
 	offsets := rand.New(rand.NewPCG(1, 1)).Perm(24_000)
-	sortedCount := countComparedReadings(t, slices.Sorted(slices.Values(offsets)))
-	if actual := countComparedReadings(t, offsets); actual > 4*sortedCount {
+	sortedCount, _ := countComparedReadings(t, slices.Sorted(slices.Values(offsets)), time.Hour)
+	if actual, _ := countComparedReadings(t, offsets, time.Hour); actual > 4*sortedCount {
 		t.Errorf("the comparison has read %d readings, expected at most 4 times the %d for sorted rows", actual, sortedCount)
+	}
+}
+
+func TestComparisonDividesASlowQuery(t *testing.T) {
+	offsets := slices.Sorted(slices.Values(rand.Perm(3000)))
+	_, fastCount := countComparedReadings(t, offsets, time.Hour)
+	if _, actual := countComparedReadings(t, offsets, -time.Second); actual < fastCount+timeSplitCount/2 {
+		t.Errorf("the comparison has made %d queries, expected at least %d more than the %d without a deadline", actual, timeSplitCount/2, fastCount)
 	}
 }

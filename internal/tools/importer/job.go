@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/tools/importer/reader"
@@ -28,6 +29,8 @@ type job struct {
 	unsettled     *batchDirectory
 	// windowLimit is the number of readings from which a comparison's window is full.
 	windowLimit int
+	// queryDuration is the time after which a comparison divides the rest of a query.
+	queryDuration time.Duration
 }
 
 // positionSet is a sparse bit set.
@@ -41,6 +44,7 @@ func newJob(config *Config, files []*reader.File) *job {
 	return &job{
 		Config: config, files: files, index: index, duplicates: newDuplicateFinder(index), windowLimit: maxWindowReadings,
 		summary: Summary{IsDryRun: config.Client == nil}, mergeErrors: map[int]error{}, refusedRows: positionSet{},
+		queryDuration: min(config.Timeout/4, maxQueryDuration),
 	}
 }
 
