@@ -2,7 +2,6 @@ package segment
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"unsafe"
 
@@ -17,8 +16,8 @@ const (
 	chunkRecords = 256
 	// A chunk also ends at a longer gap, so that a wrong clock does not widen the file's times.
 	maxChunkGap = 30 * Day
-	// A gap up to maxRegularGap ends no chunk if the series has had half of it before. The writer keeps each chunk's
-	// descriptor, so monthly readings must not get a chunk each.
+	// A gap up to maxRegularGap ends no chunk if the series has had half of it before. A reader loads all chunk
+	// descriptors of a source, so monthly readings must not get a chunk each.
 	maxRegularGap = 400 * Day
 )
 
@@ -34,13 +33,13 @@ type RollupWriter struct {
 	pages   pageWriter
 	encoder rollup.ChunkEncoder
 	sampler timeSampler
-	chunks  []writtenChunk
+	lists   chunkListWriter
 
 	sharedTimes sharedChunkTimes
 
-	// The current tile: the encoded chunks from tileStart on, whose offsets are still relative to it.
+	// The current tile: its encoded chunks, and their descriptors, whose offsets are still relative to it.
 	tile      []byte
-	tileStart int
+	chunks    []writtenChunk
 	tileBytes int
 
 	// The records of the current series that are in no chunk yet.
@@ -78,7 +77,7 @@ func (w *RollupWriter) Reset(file vfs.File, header RollupHeader, tileBytes int) 
 	w.sampler = timeSampler{samples: w.sampler.samples[:0], stride: 1}
 	w.chunks = w.chunks[:0]
 	w.tile = w.tile[:0]
-	w.tileStart = 0
+	w.lists = chunkListWriter{width: header.Level.Width(), encoded: w.lists.encoded[:0]}
 	w.tileBytes = tileBytes
 	w.pending = w.pending[:0]
 	w.regularGap = 0
@@ -88,9 +87,10 @@ func (w *RollupWriter) Reset(file vfs.File, header RollupHeader, tileBytes int) 
 // Err returns the first write error. Finish returns it too.
 func (w *RollupWriter) Err() error { return w.pages.err }
 
-// SumCapacity returns the memory of the writer's buffers, which grows with the number of chunks.
+// SumCapacity returns the memory of the writer's buffers.
 func (w *RollupWriter) SumCapacity() int {
-	return cap(w.pages.buffer) + cap(w.tile) + cap(w.chunks)*int(unsafe.Sizeof(writtenChunk{})) + cap(w.pending)*int(unsafe.Sizeof(rollup.Record{}))
+	return cap(w.pages.buffer) + cap(w.tile) + w.lists.sumCapacity() +
+		cap(w.chunks)*int(unsafe.Sizeof(writtenChunk{})) + cap(w.pending)*int(unsafe.Sizeof(rollup.Record{}))
 }
 
 // AddRecords adds ascending records of a series, whose field name has the given hash.
@@ -143,8 +143,8 @@ func (w *RollupWriter) endChunk() {
 }
 
 func (w *RollupWriter) writeTile() {
-	order := make([]*writtenChunk, 0, len(w.chunks)-w.tileStart)
-	for i := w.tileStart; i < len(w.chunks); i++ {
+	order := make([]*writtenChunk, 0, len(w.chunks))
+	for i := range w.chunks {
 		order = append(order, &w.chunks[i])
 	}
 	slices.SortFunc(order, func(left, right *writtenChunk) int {
@@ -153,43 +153,18 @@ func (w *RollupWriter) writeTile() {
 	for _, chunk := range order {
 		chunk.Extent = w.pages.write(w.tile[chunk.Offset:chunk.end()])
 	}
-	w.tile = w.tile[:0]
-	w.tileStart = len(w.chunks)
-}
-
-// writeChunkList writes the list of the leading chunks that have one source, and returns the others.
-func (w *RollupWriter) writeChunkList(chunks []writtenChunk, directory *directoryWriter) []writtenChunk {
-	entry, width := SourceEntry{Source: chunks[0].source, Times: NoTime}, w.info.Level.Width()
-	encoded := w.tile[:0]
-	var previous Chunk
-	var previousFirst int64
-	for ; len(chunks) > 0 && chunks[0].source == entry.Source; chunks = chunks[1:] {
-		chunk := chunks[0].Chunk
-		first := toBucketNumber(chunk.Times.Min, width)
-		encoded = binary.AppendUvarint(encoded, uint64(chunk.Field-previous.Field))
-		encoded = binary.AppendVarint(encoded, first-previousFirst)
-		encoded = binary.AppendUvarint(encoded, uint64(toBucketNumber(chunk.Times.Max, width)-first))
-		encoded = binary.AppendVarint(encoded, chunk.Offset-previous.end())
-		encoded = binary.AppendUvarint(encoded, uint64(chunk.Length))
-		entry.Times = Union(entry.Times, chunk.Times)
-		previous = chunk
-		previousFirst = first
+	for i := range w.chunks {
+		w.lists.addChunk(&w.pages, w.chunks[i].source, w.chunks[i].Chunk)
 	}
-	entry.data = w.pages.write(encoded)
-	directory.add(entry)
-	w.tile = encoded[:0]
-	return chunks
+	w.tile = w.tile[:0]
+	w.chunks = w.chunks[:0]
 }
 
 // Finish writes the remaining sections and syncs the file. The caller closes it.
 func (w *RollupWriter) Finish() (RollupResult, error) {
 	w.endChunk()
 	w.writeTile()
-	var directory directoryWriter
-	for chunks := w.chunks; len(chunks) > 0; {
-		chunks = w.writeChunkList(chunks, &directory)
-	}
-	w.info.sourceTable = w.pages.writeTable(directory.table, w.pages.write(directory.chunks).Offset)
+	w.info.sourceTable = w.lists.finish(&w.pages)
 	if quantiles := w.sampler.computeQuantiles(); len(quantiles) > 0 {
 		w.info.MedianTime = quantiles[QuantileCount/2]
 	}
