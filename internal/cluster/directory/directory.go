@@ -19,6 +19,13 @@ import (
 // DefaultEntryLimit is the default of Config.EntryLimit.
 const DefaultEntryLimit = 2_000_000
 
+// ChooseEntryLimit returns the Config.EntryLimit at which the table takes an eighth of the node's memory, or DefaultEntryLimit
+// if that is less. Turbines without a weight and the second table of a rebuild need a multiple of that.
+func ChooseEntryLimit(budget *memory.Budget) int {
+	const entryBytes = routeBytes + nameBytes
+	return int(min(DefaultEntryLimit, budget.LimitBytes(memory.Series)/2/entryBytes)) // That class has a quarter.
+}
+
 // Errors of the Router. After any of them the same call may succeed later.
 var (
 	errNoLeader   = errors.New("the metadata group has no reachable leader")

@@ -11,8 +11,6 @@ import (
 // The reply to a read's lookup therefore also answers the next keys that the sender has not been sent yet.
 const (
 	maxPrefetchKeys = 8192
-	// maxPrefetchedRoutes is the cache size from which a node asks only for the keys that it needs.
-	maxPrefetchedRoutes = maxCachedKeys / 2
 	// prefetchDelay follows a lookup for a write. New turbines mean a busy cluster, whose relays a prefetch stalled for seconds.
 	prefetchDelay = 3 * time.Second
 )
@@ -70,14 +68,15 @@ func (r *Router) storePrefetch(page *prefetch) {
 
 // logKeyLocked records that the cache has a new answer for name. The arguments are those of keyLog.addKey.
 func (r *Router) logKeyLocked(name sharding.NameHash, route sharding.Route) {
-	if count := r.keyLog.countKeys(); count == 0 || count >= maxCachedKeys {
+	if count := r.keyLog.countKeys(); count == 0 || count >= r.computeCacheLimit() {
 		r.keyLog = keyLog{id: uint64(r.config.Environment.Now().UnixNano()) + uint64(r.config.Node)}
 	}
 	r.keyLog.addKey(name, route)
 }
 
+// hasRoomForPrefetch reports false once the node should ask only for the keys that it needs.
 func (r *Router) hasRoomForPrefetch() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return len(r.routes) < maxPrefetchedRoutes
+	return len(r.routes) < r.computeCacheLimit()/2
 }

@@ -15,8 +15,17 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
-// maxCachedKeys is the number of routes, and of lists, at which the cache starts anew.
-const maxCachedKeys = 1 << 20
+// The bounds of computeCacheLimit.
+const (
+	minCachedKeys = 1 << 17
+	maxCachedKeys = 1 << 20
+)
+
+// computeCacheLimit returns the number of routes, and of lists, at which the cache starts anew.
+// The routes then take a tenth of the node's memory.
+func (r *Router) computeCacheLimit() int {
+	return int(min(max(r.config.Memory.LimitBytes(memory.Routes)/routeBytes*2, minCachedKeys), maxCachedKeys))
+}
 
 // The approximate memory of one element of a map, with its share of the unused slots.
 const (
@@ -282,7 +291,7 @@ func (r *Router) callLeader(request []byte, refresh bool, deadline time.Time) ([
 
 // storeRouteLocked also caches the turbine alone, which is what reads ask for. The caller calls chargeCacheLocked.
 func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
-	if len(r.routes) >= maxCachedKeys {
+	if len(r.routes) >= r.computeCacheLimit() {
 		r.routes, r.keyLog = map[sharding.Key]sharding.Route{}, keyLog{}
 	}
 	r.ObserveEpoch(route.Shard, route.Epoch)
@@ -310,7 +319,7 @@ func (r *Router) chargeCacheLocked() {
 }
 
 func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
-	if len(r.lists) >= maxCachedKeys {
+	if len(r.lists) >= r.computeCacheLimit() {
 		r.lists = map[sharding.NameHash]cachedList{}
 	}
 	defer r.chargeCacheLocked()
