@@ -66,9 +66,9 @@ type serverCommand struct {
 
 	MemoryLimit    byteSize      `group:"Resources" placeholder:"SIZE" help:"Memory for the heap, which sizes all buffers and caches (default: 75% of the machine or cgroup, with buffers sized as for at most 4GiB)."`
 	SeriesLimit    int           `group:"Resources" default:"2000000" help:"Maximum number of series in one shard."`
-	DirectoryLimit int           `group:"Resources" default:"2000000" help:"Maximum number of turbines plus farms' shards in the directory."`
+	DirectoryLimit int           `group:"Resources" help:"Maximum number of turbines plus farms' shards in the directory. The default is one for each 512 bytes of --memory-limit, up to 2000000."`
 	CatchUp        string        `group:"Resources" default:"auto" enum:"auto,entries" help:"How a lagging replica catches up: auto chooses between segments and entries; entries is plain Raft."`
-	EntryRetention byteSize      `group:"Resources" default:"1GiB" help:"With --catch-up entries, the entries kept in memory for lagging replicas."`
+	EntryRetention byteSize      `group:"Resources" default:"1GiB" help:"With --catch-up entries, the entries kept in memory for lagging replicas, as far as the memtables leave their share of --memory-limit free."`
 	SealSize       byteSize      `group:"Resources" placeholder:"SIZE" help:"Size at which a shard's memtable becomes a segment (default: derived from --memory-limit)."`
 	ScaleDown      int           `group:"Resources" default:"1" hidden:"" help:"For measurements with the shard profile: divides the size of merged segments, and the rows that justify a rollup."`
 	BatchDelay     time.Duration `group:"Resources" default:"25ms" help:"Longest wait of a write for concurrent ones, to share messages and syncs with them. 0 gives the lowest latency, at about three times the CPU."`

@@ -108,19 +108,3 @@ func TestKnownIssueFollowerRefusesReadsDuringACatchUpPastADeletion(t *testing.T)
 	}
 	knownissue.ExpectFailure(t, checkReadDuringCatchUp(t, true))
 }
-
-// compactLog keeps EntryRetentionBytes, whatever MemoryBytes is.
-func TestKnownIssueRetainedEntriesExceedTheMemoryLimit(t *testing.T) {
-	const memoryBytes = 1 << 20
-	m := newHostMesh(t, func(options *HostOptions) {
-		options.CatchUp, options.EntryRetentionBytes, options.MemoryBytes = CatchUpEntries, 1<<30, memoryBytes
-	})
-	m.disconnectNode(followerNode)
-	m.writeSegment(4 * memoryBytes)
-	core := m.nodes[leaderNode].groups.find(remoteShard).core
-	var result error
-	if actual := core.BytesAfter(core.Base().Index); actual > memoryBytes {
-		result = fmt.Errorf("the leader retains %d bytes of entries, expected at most MemoryBytes = %d", actual, memoryBytes)
-	}
-	knownissue.ExpectFailure(t, result)
-}

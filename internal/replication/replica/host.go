@@ -53,7 +53,7 @@ type HostOptions struct {
 	IsFoundingProcess bool
 
 	CatchUp CatchUp
-	// EntryRetentionBytes limits the entries that CatchUpEntries keeps for lagging followers.
+	// EntryRetentionBytes limits the entries that CatchUpEntries keeps for lagging followers, within MemoryBytes.
 	EntryRetentionBytes int64
 	// MemoryBytes limits the log entries and memtables of all replicas.
 	MemoryBytes int64
@@ -230,8 +230,8 @@ func (h *Host) Counters() Counters {
 	return counters
 }
 
-// MemoryBytes returns the size of the memtables and unapplied entries at the last tick.
-func (h *Host) MemoryBytes() int64 { return h.maintenance.usedBytes }
+// MemoryBytes returns the size of the memtables and of the unapplied and retained entries at the last tick.
+func (h *Host) MemoryBytes() int64 { return h.maintenance.usedBytes + h.maintenance.retainedBytes }
 
 // HasWorkInFlight reports whether a write, a sync or a download is waiting.
 func (h *Host) HasWorkInFlight() bool {

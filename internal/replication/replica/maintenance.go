@@ -32,6 +32,8 @@ const (
 type maintenance struct {
 	*groupSet
 	sealBytes, maxWALBytes, maxUncommittedBytes int64
+	// retainedBytes is the memory of the flushed entries that CatchUpEntries keeps. They get what usedBytes leaves free.
+	retainedBytes int64
 	// usedBytes is the memory of all memtables and unapplied entries.
 	usedBytes                   int64
 	isMemoryFull, isFlushBehind bool
@@ -79,11 +81,14 @@ func (m *maintenance) tick() {
 	m.updateLimits()
 	var frozenBytes, largestBytes int64
 	var largest *group
-	m.usedBytes = 0
+	m.usedBytes, m.retainedBytes = 0, 0
 	for _, g := range m.sortedGroups {
 		unsealedBytes := g.unsealedBytes()
 		m.usedBytes += unsealedBytes + g.core.BytesAfter(g.core.Applied())
 		frozenBytes += g.store.FrozenBytes()
+		if m.options.CatchUp == CatchUpEntries && g.core.Base().Index < g.durableIndex {
+			m.retainedBytes += g.core.BytesAfter(g.core.Base().Index) - g.core.BytesAfter(g.durableIndex)
+		}
 		if unsealedBytes > largestBytes {
 			largest = g
 			largestBytes = unsealedBytes
@@ -235,7 +240,8 @@ func (m *maintenance) compactLog(g *group) {
 	index := g.durableIndex
 	if m.options.CatchUp == CatchUpEntries && g.isLeader() {
 		leaderCount := len(slices.DeleteFunc(slices.Clone(m.sortedGroups), func(other *group) bool { return !other.isLeader() }))
-		g.core.Compact(index, m.options.EntryRetentionBytes/int64(max(leaderCount, 1)))
+		retentionBytes := min(m.options.EntryRetentionBytes, m.options.MemoryBytes-m.usedBytes)
+		g.core.Compact(index, max(retentionBytes/int64(max(leaderCount, 1)), m.sealBytes/16))
 		index = min(index, g.core.SlowestMatch())
 	}
 	g.core.Compact(index, m.sealBytes/16)
