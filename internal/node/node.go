@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -167,6 +168,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.Agent.AttachClock(n.clock.GetSkew)
 	n.Tokens = security.NewTokenStore(n.Agent.Records(), config.PeerTLS != nil)
 	n.Tokens.AttachClock(n.clock)
+	n.Tokens.MaxScopedBytes = config.Memory.LimitBytes(memory.Series)
 	n.Tokens.AttachScopedTokens(n.Agent.Local, n.Agent.Map)
 	n.registerCertificateMetrics()
 	n.Registry.MustRegister(config.Memory, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -248,7 +250,7 @@ func (n *Node) Start(ctx context.Context) error {
 	listNodeIDs := func() []topology.NodeID { return n.Agent.Map().ListNodeIDs() }
 	n.Router, n.directoryServer = directory.Start(directory.Config{
 		Layout: clusterMap.Layout(), Node: id, RestoredClusterID: restoredClusterID,
-		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Memory: config.Memory, Logger: config.Logger,
+		EntryLimit: cmp.Or(config.DirectoryLimit, directory.ChooseEntryLimit(config.Memory)), GroupSize: config.GroupSize, Memory: config.Memory, Logger: config.Logger,
 		ListLeaderlessShards: n.Agent.ListLeaderlessShards,
 		PrepareShards: func(shards []topology.ShardID) error {
 			if !n.isStarted.Load() {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/localnode"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -107,6 +109,10 @@ func (s *TokenStore) issueScopedToken(ctx context.Context, index *tokenIndex, se
 	if existing == nil && s.scoped.countEntries() >= maxScopedTokenCount && len(s.listScopedTokens()) >= maxScopedTokenCount {
 		return IssuedToken{}, refusef("the cluster has %d tokens with a scope, which is the limit; revoke one first", maxScopedTokenCount)
 	}
+	if existing == nil && !s.hasScopedMemory(token.estimateBytes()) {
+		return IssuedToken{}, refusef("the tokens with a scope fill their limit of %s, a share of --memory-limit; revoke one first, use shorter scopes, or raise that flag on all nodes",
+			humanize.IBytes(uint64(s.MaxScopedBytes)))
+	}
 	if err := s.commitScopedStates(ctx, append(otherChanges, scopedState{storedToken: token})); err != nil {
 		return IssuedToken{}, err
 	}
@@ -187,4 +193,18 @@ func (s *TokenStore) listScopedTokens() (tokens []Token) {
 		}
 	}
 	return tokens
+}
+
+// hasScopedMemory reports whether sizeBytes fit in MaxScopedBytes beside the valid tokens.
+func (s *TokenStore) hasScopedMemory(sizeBytes int64) bool {
+	if s.MaxScopedBytes == 0 || s.scoped.sizeBytes.Load()+sizeBytes <= s.MaxScopedBytes {
+		return true
+	}
+	now := s.clock.Now()
+	for _, entry := range s.scoped.listEntries() {
+		if entry.isValid(now) {
+			sizeBytes += entry.estimateBytes()
+		}
+	}
+	return sizeBytes <= s.MaxScopedBytes
 }

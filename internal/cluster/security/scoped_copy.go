@@ -1,13 +1,9 @@
 package security
 
 import (
-	"bytes"
-	"compress/gzip"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
@@ -61,13 +57,6 @@ type scopedCopy struct {
 	savedCursor      logCursor
 }
 
-// copyFile is the content of copyFileName, as JSON in gzip, which has a checksum.
-type copyFile struct {
-	ClusterID string         `json:"cluster_id"`
-	Cursor    logCursor      `json:"cursor"`
-	States    []*scopedState `json:"states"`
-}
-
 func newScopedCopy(local *localnode.Process, log stateLog, loadMap func() *clustermap.Map) *scopedCopy {
 	c := &scopedCopy{local: local, log: log, loadMap: loadMap, syncSemaphore: make(chan struct{}, 1)}
 	c.cursor.Store(&logCursor{})
@@ -82,15 +71,8 @@ func (c *scopedCopy) loadFile() error {
 	if err != nil {
 		return err
 	}
-	reader, err := gzip.NewReader(bytes.NewReader(content))
+	file, err := decodeCopyFile(content)
 	if err != nil {
-		return err
-	}
-	if content, err = io.ReadAll(reader); err != nil {
-		return err
-	}
-	var file copyFile
-	if err := json.Unmarshal(content, &file); err != nil {
 		return err
 	}
 	if current := c.loadMap(); current == nil || current.ClusterID != file.ClusterID {
@@ -116,12 +98,11 @@ func (c *scopedCopy) saveFile() error {
 	for _, entry := range c.listEntries() {
 		file.States = append(file.States, &entry.scopedState)
 	}
-	var content bytes.Buffer
-	writer, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed) // The level is valid.
-	if err := errors.Join(json.NewEncoder(writer).Encode(file), writer.Close()); err != nil {
+	content, err := file.encode()
+	if err != nil {
 		return err
 	}
-	if err := vfs.WriteFileAtomically(c.local.FS, filepath.Join(c.local.Directory, copyFileName), content.Bytes()); err != nil {
+	if err := vfs.WriteFileAtomically(c.local.FS, filepath.Join(c.local.Directory, copyFileName), content); err != nil {
 		return err
 	}
 	c.savedChangeCount, c.savedCursor = changeCount, cursor

@@ -52,6 +52,16 @@ func newRevocation(id string) scopedState {
 
 func (s *scopedState) isValid(now time.Time) bool { return !s.IsRevoked && !s.isExpired(now) }
 
+// estimateBytes returns the memory of the token in a scopedTable.
+func (t *Token) estimateBytes() int64 {
+	const entryBytes, selectorBytes = 500, 32
+	sizeBytes := entryBytes + len(t.Description)
+	for _, text := range t.Match {
+		sizeBytes += selectorBytes + len(text)
+	}
+	return int64(sizeBytes)
+}
+
 // scopedEntry is an element of a scopedTable. Its state is immutable.
 type scopedEntry struct {
 	scopedState
@@ -72,6 +82,8 @@ type scopedTable struct {
 	entries map[string]*scopedEntry
 	// changeCount counts the merged states that have changed entries.
 	changeCount atomic.Uint64
+	// sizeBytes is the memory of all entries, also of expired and revoked ones.
+	sizeBytes atomic.Int64
 }
 
 func (t *scopedTable) findEntry(id string) *scopedEntry {
@@ -111,6 +123,10 @@ func (t *scopedTable) mergeState(state scopedState) (isChanged bool) {
 	if t.entries == nil {
 		t.entries = map[string]*scopedEntry{}
 	}
+	if known := t.entries[state.ID]; known != nil {
+		t.sizeBytes.Add(-known.estimateBytes())
+	}
+	t.sizeBytes.Add(state.estimateBytes())
 	t.entries[state.ID] = &scopedEntry{scopedState: state}
 	t.changeCount.Add(1)
 	return true

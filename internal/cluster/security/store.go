@@ -30,6 +30,9 @@ type Cluster interface {
 
 // TokenStore is one node's view of the cluster's tokens. It is safe for concurrent use.
 type TokenStore struct {
+	// MaxScopedBytes, unless zero, bounds the memory of the valid scoped tokens. It is set before any other use.
+	MaxScopedBytes int64
+
 	cluster         Cluster
 	hasCertificates bool
 	index           atomic.Pointer[tokenIndex]
