@@ -115,7 +115,10 @@ func (t *Ticket) AdmitRange(ctx context.Context, request Request) error {
 	if !request.HasLongRange() {
 		return nil
 	}
-	return t.acquireSlot(ctx, t.service.budget.LongQueries)
+	budget := t.service.budget
+	budget.WaitingBytes.Add(t.buffers.SizeBytes)
+	defer budget.WaitingBytes.Add(-t.buffers.SizeBytes)
+	return t.acquireSlot(ctx, budget.LongQueries)
 }
 
 // Release must follow the answer.

@@ -65,9 +65,11 @@ func (s *Service) executeForPeer(ctx context.Context, path string, execute peerE
 // estimatePeerBytes returns the memory of executing p for another node, apart from the workers.
 func estimatePeerBytes(p *plan.Plan) int {
 	var patterns plan.RegexpMeter
+	isCounted := map[*labels.Matcher]bool{} // The selectors of a scoped query share their matchers.
 	for _, matchers := range p.Selectors {
 		for _, matcher := range matchers {
-			if matcher.Type == labels.MatchRegexp || matcher.Type == labels.MatchNotRegexp {
+			if (matcher.Type == labels.MatchRegexp || matcher.Type == labels.MatchNotRegexp) && !isCounted[matcher] {
+				isCounted[matcher] = true
 				_ = patterns.AddMatcher(matcher.Value) // The coordinator has checked the limit.
 			}
 		}

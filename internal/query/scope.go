@@ -14,6 +14,9 @@ import (
 // maxRestrictedBytes bounds the selectors of a request once each is combined with each selector of its scope.
 const maxRestrictedBytes = 4 * plan.MaxSelectorBytes
 
+// Above maxUnmergedBytes, they are combined with the scope's merged selectors.
+const maxUnmergedBytes = 64 << 10
+
 // RestrictRequest limits request to the scope of ctx. Every read of series must pass through it, as those of a Service do.
 // The scope becomes part of the selectors, and so of the key of every cache and of every execution that peers share.
 func RestrictRequest(ctx context.Context, request Request) (Request, error) {
@@ -22,8 +25,14 @@ func RestrictRequest(ctx context.Context, request Request) (Request, error) {
 		return request, nil
 	}
 	requestedBytes := len(scope.AppendSelectors(make([]byte, 0, 256), request.Selectors))
-	if sizeBytes := requestedBytes*len(permitted.Selectors()) + len(request.Selectors)*len(permitted.Key()); sizeBytes > maxRestrictedBytes {
-		return Request{}, fmt.Errorf("%w: %d selectors combined with the %d of the token take %d bytes, above the limit of %d",
+	measureProduct := func() int {
+		return requestedBytes*len(permitted.Selectors()) + len(request.Selectors)*len(permitted.Key())
+	}
+	if measureProduct() > maxUnmergedBytes {
+		permitted = permitted.MergeSelectors()
+	}
+	if sizeBytes := measureProduct(); sizeBytes > maxRestrictedBytes {
+		return Request{}, fmt.Errorf("%w: %d selectors combined with the %d of the token take %d bytes, above the limit of %d; divide the query",
 			ErrInvalid, len(request.Selectors), len(permitted.Selectors()), sizeBytes, maxRestrictedBytes)
 	}
 	request.Selectors = permitted.Restrict(request.Selectors)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,6 +22,7 @@ type Scope struct {
 	selectors        [][]*labels.Matcher
 	key              string
 	hasFieldMatchers bool
+	merged           atomic.Pointer[Scope] // The result of MergeSelectors.
 }
 
 // New returns the scope of selectors, which it sorts and retains.
@@ -138,14 +140,25 @@ func AppendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
 }
 
 // DecodeSelectors reverses AppendSelectors. The result is valid only if decoder has not failed.
+// Equal regular expressions, which Restrict repeats, are compiled once and share a matcher.
 func DecodeSelectors(decoder *wire.Decoder) (selectors [][]*labels.Matcher) {
+	type matcherKey struct {
+		matchType   labels.MatchType
+		name, value string
+	}
+	compiled := map[matcherKey]*labels.Matcher{}
 	for range decoder.Count() {
 		var matchers []*labels.Matcher
 		for range decoder.Count() {
-			matchType := labels.MatchType(decoder.Byte())
-			matcher, err := labels.NewMatcher(matchType, string(decoder.Bytes()), string(decoder.Bytes()))
-			if err != nil || matchType > labels.MatchNotRegexp {
-				decoder.Fail()
+			key := matcherKey{labels.MatchType(decoder.Byte()), string(decoder.Bytes()), string(decoder.Bytes())}
+			matcher := compiled[key]
+			if matcher == nil {
+				var err error
+				if matcher, err = labels.NewMatcher(key.matchType, key.name, key.value); err != nil || key.matchType > labels.MatchNotRegexp {
+					decoder.Fail()
+				} else if key.matchType >= labels.MatchRegexp {
+					compiled[key] = matcher
+				}
 			}
 			matchers = append(matchers, matcher)
 		}

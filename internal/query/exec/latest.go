@@ -13,6 +13,8 @@ const (
 	batchStepBytes = 128 << 10
 	// maxBatchBytes covers a shard's part of a farm's panel.
 	maxBatchBytes = 4 << 20
+	// A worker's buffers are charged once it has written a row above maxUnchargedRowBytes as pages.
+	maxUnchargedRowBytes = 64 << 10
 )
 
 // latestOutput collects the latest readings of a shard for a coordinator on the same node. That gets them only once
@@ -23,11 +25,13 @@ type latestOutput struct {
 	// limitBytes is the size up to which batch may grow. It is 0 once the current shard has outgrown it, and is written as pages.
 	limitBytes int
 	memory     resources.SpareCharge
+	// rowBytes is the size of the largest row that was not added to batch. The worker holds it while a page waits for the client.
+	rowBytes int
 }
 
 func (w *worker) openLatestOutput() {
 	if sink, isLocal := w.sink.(pages.BatchSink); isLocal && w.plan.Operation == plan.OperationLatest && sink.AcceptsBatches() {
-		w.latest = latestOutput{sink, pages.AcquireLatestBatch(), batchStepBytes, resources.SpareCharge{Budget: w.executor.budget}}
+		w.latest = latestOutput{sink: sink, batch: pages.AcquireLatestBatch(), limitBytes: batchStepBytes, memory: resources.SpareCharge{Budget: w.executor.budget}}
 	}
 }
 
@@ -61,11 +65,13 @@ func (w *worker) copyLatest(selection catalog.Selection) error {
 
 // writeLatestRow adds the readings of the current source to the result.
 func (w *worker) writeLatestRow(readings *latest.Row) error {
-	if output := &w.latest; output.limitBytes > 0 {
-		if output.reserveBytes(pages.MeasureRow(w.sourceKey, readings)) {
-			output.batch.AddRow(w.sourceKey, readings)
-			return nil
-		}
+	output := &w.latest
+	if output.limitBytes > 0 && output.reserveBytes(pages.MeasureRow(w.sourceKey, readings)) {
+		output.batch.AddRow(w.sourceKey, readings)
+		return nil
+	}
+	output.rowBytes = max(output.rowBytes, readings.SumCapacity())
+	if output.limitBytes > 0 {
 		output.limitBytes = 0
 		output.memory.Release()
 		if err := w.encoder.MoveBatch(output.batch); err != nil {

@@ -361,12 +361,12 @@ func (w *worker) reserveBuffers() error {
 	}
 }
 
-// measureBuffers charges the worker's current buffers. Reading the latest values needs none.
+// measureBuffers charges the worker's current buffers. Those for the latest values of small sources are negligible.
 func (w *worker) measureBuffers() error {
-	if w.snapshot == nil || w.reader == nil || w.plan.Operation == plan.OperationLatest {
+	if w.snapshot == nil || w.reader == nil || w.plan.Operation == plan.OperationLatest && w.latest.rowBytes <= maxUnchargedRowBytes {
 		return nil
 	}
-	sizeBytes := w.reader.EstimateBytes()
+	sizeBytes := w.reader.EstimateBytes() + w.latest.rowBytes // The row may be a cache entry that has been evicted.
 	if w.aggregator != nil {
 		sizeBytes += resources.AggregatorBytes
 	}

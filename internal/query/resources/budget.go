@@ -19,7 +19,9 @@ type Budget struct {
 	BufferBytes atomic.Int64
 	// SubscriberBytes is the part of BufferBytes that subscriptions to the change feed hold between their rounds.
 	SubscriberBytes atomic.Int64
-	QueryCount      atomic.Int64 // Those that the node coordinates or executes for its peers.
+	// WaitingBytes is the part of BufferBytes whose queries wait for LongQueries.
+	WaitingBytes atomic.Int64
+	QueryCount   atomic.Int64 // Those that the node coordinates or executes for its peers.
 	// LongWorkerBytes is the moving average of the buffers of a worker that reads a long range.
 	LongWorkerBytes atomic.Int64
 }

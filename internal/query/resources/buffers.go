@@ -81,10 +81,10 @@ func (b *Budget) AddSubscriberBytes(growthBytes int64) error {
 	return nil
 }
 
-// hasSpareMemory reports whether more long queries may start. One may always run.
+// hasSpareMemory reports whether more long queries may start. One may always run, so the memory of those that wait is no obstacle.
 func (b *Budget) hasSpareMemory() bool {
 	usedBytes := b.Node.UsedBytes(memory.Queries)
-	return usedBytes < minBufferLimitBytes/2 || usedBytes < b.LimitBytes/2 && !b.Node.IsNearlyFull()
+	return usedBytes-b.WaitingBytes.Load() < minBufferLimitBytes/2 || usedBytes < b.LimitBytes/2 && !b.Node.IsNearlyFull()
 }
 
 // CountAffordableWorkers returns the helpers of workerBytes each that fit in half of the spare memory.

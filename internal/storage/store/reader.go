@@ -72,7 +72,7 @@ func (s *Shared) recycleReader(reader *Reader) {
 
 // EstimateBytes returns the memory of the buffers of the reader and of its siblings. They grow with the rows of the sources that those have read.
 func (r *Reader) EstimateBytes() int {
-	totalBytes := r.layers.EstimateBytes()
+	totalBytes := r.layers.EstimateBytes() + r.latest.SumCapacity()
 	for _, sibling := range r.siblings {
 		totalBytes += sibling.EstimateBytes()
 	}

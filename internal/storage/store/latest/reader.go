@@ -3,6 +3,7 @@ package latest
 import (
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
@@ -17,6 +18,8 @@ const (
 	// up to maxQuickRows newest rows of the source. They hold the fields that are sampled often, which then need no cache entry.
 	MinCachedFields = 4
 	maxQuickRows    = 4
+	// maxIdleBytes bounds the buffers of a detached Reader, which no query is charged for.
+	maxIdleBytes = 1 << 20
 )
 
 // latestSearch holds the best reading so far of each selected field. Data is searched from the newest log
@@ -114,6 +117,19 @@ func (r *Reader) Detach() {
 	r.flushed, r.hasLoadedFlushedRows = nil, false
 	r.nameOrders = NameOrderCache{}
 	r.search.dropRows()
+	if r.SumCapacity() > maxIdleBytes {
+		r.search, r.result = latestSearch{}, Row{}
+	}
+}
+
+// SumCapacity returns the memory of the buffers, which grow with the largest row that r has found.
+func (r *Reader) SumCapacity() int {
+	return r.result.SumCapacity() + cap(r.search.text) + cap(r.search.candidates)*int(unsafe.Sizeof(latestCandidate{}))
+}
+
+// SumCapacity returns the memory of the readings.
+func (r *Row) SumCapacity() int {
+	return cap(r.Timestamps)*(readingBytes+int(unsafe.Sizeof(row.FieldIndex(0)))) + cap(r.Values.Text) + len(r.Names)
 }
 
 // Visit visits, for each field of the selection that has one, the reading with the greatest timestamp within times.
