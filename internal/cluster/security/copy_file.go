@@ -18,13 +18,18 @@ type copyFile struct {
 }
 
 func (f *copyFile) encode() ([]byte, error) {
+	var content bytes.Buffer
+	writer, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed) // The level is valid.
+	err := errors.Join(f.writeJSON(writer), writer.Close())
+	return content.Bytes(), err
+}
+
+// writeJSON leaves the errors of writes to writer, which must retain them.
+func (f *copyFile) writeJSON(writer io.Writer) error {
 	header, err := json.Marshal(f)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var content bytes.Buffer
-	// The level is valid. Close returns the error of any write.
-	writer, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed)
 	_, _ = fmt.Fprintf(writer, `%s,"states":[`, bytes.TrimSuffix(header, []byte("}")))
 	encoder := json.NewEncoder(writer)
 	for index, state := range f.States {
@@ -32,12 +37,11 @@ func (f *copyFile) encode() ([]byte, error) {
 			_, _ = io.WriteString(writer, ",")
 		}
 		if err := encoder.Encode(state); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	_, _ = io.WriteString(writer, "]}\n")
-	err = writer.Close()
-	return content.Bytes(), err
+	_, err = io.WriteString(writer, "]}\n")
+	return err
 }
 
 func decodeCopyFile(content []byte) (file copyFile, err error) {

@@ -5,7 +5,6 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"reflect"
-	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,26 +16,24 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 )
 
+// largestWriteMeter records the size of the largest write.
+type largestWriteMeter struct{ sizeBytes int }
+
+func (m *largestWriteMeter) Write(data []byte) (int, error) {
+	m.sizeBytes = max(m.sizeBytes, len(data))
+	return len(data), nil
+}
+
 func TestSavingScopedTokensDoesNotCopyTheTable(t *testing.T) {
-	const tokenCount = 2000
-	node := newTestCopy(t, &fakeLog{}, memfs.New(), &clustermap.Map{ClusterID: "c", FormatVersion: topology.Format6})
-	match := []string{strings.Repeat("x", maxScopeBytes)}
-	for index := range tokenCount {
+	var file copyFile
+	for index := range 100 {
 		state := newTestState(strconv.Itoa(index), time.Time{})
-		state.Match = match
-		node.mergeState(state)
+		state.Match = []string{strings.Repeat("x", maxScopeBytes)}
+		file.States = append(file.States, &state)
 	}
-	node.cursor.Store(&logCursor{})
-	runtime.GC() // Two collections empty the encoder's pool of buffers.
-	runtime.GC()
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	if err := node.saveFile(); err != nil {
-		t.Fatal(err)
-	}
-	runtime.ReadMemStats(&after)
-	if actual, limit := after.TotalAlloc-before.TotalAlloc, uint64(tokenCount*maxScopeBytes/2); actual > limit {
-		t.Errorf("saving %d tokens allocated %d bytes, expected at most %d, which is half of their scopes", tokenCount, actual, limit)
+	var meter largestWriteMeter
+	if err := file.writeJSON(&meter); err != nil || meter.sizeBytes > 2*maxScopeBytes {
+		t.Errorf("%d bytes were encoded at once with the error %v, expected one token of at most %d", meter.sizeBytes, err, 2*maxScopeBytes)
 	}
 }
 
@@ -68,7 +65,7 @@ func TestCopyFileIsOneJSONValueWithAChecksum(t *testing.T) {
 			if actual, err := decodeCopyFile(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Errorf("decoded %+v with the error %v, expected %+v", actual, err, expected)
 			}
-			for length := range len(encoded) {
+			for length := range encoded {
 				if _, err := decodeCopyFile(encoded[:length]); err == nil {
 					t.Errorf("the first %d of %d bytes were accepted, expected an error", length, len(encoded))
 				}
