@@ -27,6 +27,8 @@ type testCluster struct {
 	mutex sync.Mutex
 	// asked has the shards whose leaders each node has asked.
 	asked map[topology.NodeID][]topology.ShardID
+	// replacedLeader, unless zero, has lost its shards to the next node.
+	replacedLeader topology.NodeID
 }
 
 // findLeader gives each block's first shard to another node.
@@ -68,6 +70,9 @@ func (c *testCluster) confirmLeaders(node topology.NodeID, shards []topology.Sha
 	for index, shard := range shards {
 		if c.isReachable(node, shard) {
 			leaders[index] = findLeader(shard)
+			if leaders[index] == c.replacedLeader {
+				leaders[index]++
+			}
 		}
 	}
 	return leaders
@@ -144,5 +149,38 @@ func TestSuspectIsAskedDespiteAValidProbe(t *testing.T) {
 	c.requireResult(t, "<nil>")
 	if err := c.probers[4].CheckLeaders(t.Context(), []topology.ShardID{7}); err == nil {
 		t.Error("the check returned nil, expected that shard 7 has no reachable leader")
+	}
+}
+
+func TestProbeFollowsTheSuccessorOfAPausedLeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		level  probeLevel
+		shard  topology.ShardID
+		caller topology.NodeID
+	}{"root": {levelRoot, 0, 5}, "relay": {levelRelay, blockSize, 5}, "block": {levelBlock, 2 * blockSize, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c, paused := newTestCluster(t, topology.Format7, reachAll), findLeader(test.shard)
+			// The paused node's probe never ends, so its callers wait.
+			request := probeRequest{Level: test.level, ShardCount: shardCount}
+			if test.level == levelBlock {
+				request.FirstShard = test.shard
+			}
+			pausedProber, caller := c.probers[paused-1], c.probers[test.caller-1]
+			pausedProber.mutex.Lock()
+			pausedProber.probes[request] = &sharedProbe{done: make(chan struct{})}
+			pausedProber.mutex.Unlock()
+			confirmLeaders, electSuccessor := caller.config.ConfirmLeaders, sync.OnceFunc(func() {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.replacedLeader = paused
+			})
+			caller.config.ConfirmLeaders = func(ctx context.Context, shards []topology.ShardID) []topology.NodeID {
+				defer electSuccessor()
+				return confirmLeaders(ctx, shards)
+			}
+			if reply, err := caller.callLeader(test.shard, request); err != nil || len(reply.UnconfirmedShards) > 0 {
+				t.Errorf("the call returned %+v and %v, expected the successor's confirmation of all shards", reply, err)
+			}
+		})
 	}
 }

@@ -33,6 +33,8 @@ const (
 	leaderTimeout = 2 * time.Second
 	// minProbeInterval bounds the rate of probes that fail at once.
 	minProbeInterval = 100 * time.Millisecond
+	// leaderCheckInterval is how often a waiting caller checks that its callee still leads.
+	leaderCheckInterval = 250 * time.Millisecond
 )
 
 // callTimeouts covers, for each level, the levels that it asks.
@@ -166,12 +168,43 @@ func (p *Prober) collectBlocks(blocks [][]topology.ShardID, shardCount int) (res
 	return result
 }
 
+// callLeader repeats the call on each new leader of shard. The probe is shared, so a paused leader would delay all checks until the timeout.
 func (p *Prober) callLeader(shard topology.ShardID, request probeRequest) (probeReply, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), leaderTimeout)
-	defer cancel()
-	leader := p.config.ConfirmLeaders(ctx, []topology.ShardID{shard})[0]
+	leader := p.confirmLeader(context.Background(), shard)
 	if leader == 0 {
 		return probeReply{}, fmt.Errorf("shard %d has no reachable leader", shard)
 	}
-	return probeProcedure.Call(context.Background(), p.config.Endpoint, leader, callTimeouts[request.Level], request)
+	timeout := callTimeouts[request.Level]
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	for {
+		callCtx, cancelCall := context.WithCancel(ctx)
+		successor := make(chan topology.NodeID, 1)
+		go func() {
+			successor <- p.awaitSuccessor(callCtx, shard, leader)
+			cancelCall()
+		}()
+		reply, err := probeProcedure.Call(callCtx, p.config.Endpoint, leader, timeout, request)
+		cancelCall()
+		if leader = <-successor; err == nil || leader == 0 {
+			return reply, err
+		}
+	}
+}
+
+// confirmLeader returns the leader of shard, or zero if none answers within leaderTimeout.
+func (p *Prober) confirmLeader(ctx context.Context, shard topology.ShardID) topology.NodeID {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	return p.config.ConfirmLeaders(ctx, []topology.ShardID{shard})[0]
+}
+
+// awaitSuccessor returns the first node other than leader that answers as the leader of shard, or zero once ctx ends.
+func (p *Prober) awaitSuccessor(ctx context.Context, shard topology.ShardID, leader topology.NodeID) topology.NodeID {
+	for rpc.Sleep(ctx, leaderCheckInterval) {
+		if current := p.confirmLeader(ctx, shard); current != 0 && current != leader {
+			return current
+		}
+	}
+	return 0
 }
