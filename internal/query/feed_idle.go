@@ -5,12 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/query/shardwatch"
 )
 
-// maxWatchDuration is the longest time between two rounds of an idle subscription.
-const maxWatchDuration = time.Minute
+const (
+	// maxWatchDuration is the longest time between two rounds of an idle subscription.
+	maxWatchDuration = time.Minute
+	// idleLookupTimeout ends the wait between two rounds if the directory is slow. The next round waits for the directory itself.
+	idleLookupTimeout = cursorInterval
+)
 
 // AttachWatcher lets idle subscriptions wait without rounds. It must precede the first one.
 func (s *Service) AttachWatcher(engine shardwatch.Engine, transport shardwatch.Transport) {
@@ -47,8 +53,17 @@ func (f *feed) awaitChange(ctx context.Context, shards []topology.ShardID, searc
 			return nil
 		case <-ticker.C:
 		}
-		if !f.isPlanWithin(ctx, shards) {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-watch.Changed:
 			return nil
+		case <-time.After(idleLookupTimeout):
+			return nil
+		case isWithin := <-f.startPlanCheck(ctx, shards):
+			if !isWithin {
+				return nil
+			}
 		}
 		if watch.IsConfirmedSince(f.cursorTime) {
 			if err := f.sendCursor(); err != nil {
@@ -59,16 +74,27 @@ func (f *feed) awaitChange(ctx context.Context, shards []topology.ShardID, searc
 	return nil
 }
 
+// startPlanCheck runs isPlanWithin, which cannot be canceled, in a goroutine that the caller may abandon.
+func (f *feed) startPlanCheck(ctx context.Context, shards []topology.ShardID) <-chan bool {
+	result, cursorEpoch := make(chan bool, 1), f.cursor.directoryEpoch
+	go func() {
+		defer close(result)
+		defer plan.RecoverPanic(new(error)) // The closed channel starts a round, which repeats the lookup and returns its error.
+		result <- f.isPlanWithin(ctx, shards, cursorEpoch)
+	}()
+	return result
+}
+
 // isPlanWithin reports whether a round would visit only shards, which are ascending. It does the directory lookups of that round.
 // A cached plan needs none: what refutes it is an entry in the log of one of its shards.
-func (f *feed) isPlanWithin(ctx context.Context, shards []topology.ShardID) bool {
+func (f *feed) isPlanWithin(ctx context.Context, shards []topology.ShardID, cursorEpoch sharding.DirectoryEpoch) bool {
 	request, err := RestrictRequest(ctx, Request{Selectors: f.Selectors})
 	if err != nil {
 		return false
 	}
 	router := f.service.config.Router
 	planned, err := router.PlanRead(request.Selectors, true, func() {})
-	if router.DirectoryEpoch() > f.cursor.directoryEpoch {
+	if router.DirectoryEpoch() > cursorEpoch {
 		planned = router.PlanAllShards()
 	}
 	return err == nil && !slices.ContainsFunc(planned.Shards, func(shard topology.ShardID) bool {

@@ -1,8 +1,10 @@
 package query_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -35,6 +37,8 @@ type idleFixture struct {
 	readCount atomic.Int64
 	// hiddenShard, unless negative, is left out of the plans.
 	hiddenShard atomic.Int64
+	// beforePlan, unless nil, runs in each PlanRead.
+	beforePlan atomic.Pointer[func()]
 }
 
 type hidingRouter struct {
@@ -43,6 +47,9 @@ type hidingRouter struct {
 }
 
 func (r hidingRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error) {
+	if beforePlan := r.fixture.beforePlan.Load(); beforePlan != nil {
+		(*beforePlan)()
+	}
 	planned, err := r.Router.PlanRead(selectors, isLinearizable, beforeWait)
 	planned.Shards = slices.DeleteFunc(planned.Shards, func(shard topology.ShardID) bool { return int64(shard) == r.fixture.hiddenShard.Load() })
 	return planned, err
@@ -139,5 +146,29 @@ func TestIdleSubscriptionNoticesAShardThatJoinsItsPlan(t *testing.T) {
 	})
 	if !errors.Is(err, errDisconnected) || cursorCount < 3 {
 		t.Errorf("the subscription ended with %v after %d cursors, expected readings after at least 3", err, cursorCount)
+	}
+}
+
+func TestIdleSubscriptionRunsARoundBesideABlockedLookup(t *testing.T) {
+	t.Parallel()
+	f := newIdleFixture(t)
+	lookupCtx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var isBlocked atomic.Bool
+	blockIdleLookup := func() {
+		if bytes.Contains(debug.Stack(), []byte("isPlanWithin")) { // The lookups of rounds have the same arguments.
+			isBlocked.Store(true)
+			<-lookupCtx.Done()
+		}
+	}
+	f.beforePlan.Store(&blockIdleLookup)
+	err := followFeed(t, f.Services[0], func(*changepage.Event) error {
+		if isBlocked.Load() {
+			return errDisconnected
+		}
+		return nil
+	})
+	if !errors.Is(err, errDisconnected) || lookupCtx.Err() != nil {
+		t.Errorf("the subscription ended with %v and the lookup with %v, expected a cursor during the lookup", err, lookupCtx.Err())
 	}
 }
