@@ -72,6 +72,7 @@ The batch now refers to the entry's arrays. It increments a count in them, and a
 
 That is 1.3% of the total. It includes one lookup per block of entries instead of one per source, and a quarter of the clock reads, which were not timed by themselves.
 The price: a visitor must not modify latest readings, and while a stalled client holds a pin, the next update of that source allocates.
+Only a selection of all fields of a source is pinned ([why](bugs/pins-of-few-fields-exceed-memory-limit.md)).
 
 | Not built | Why |
 |---|---|

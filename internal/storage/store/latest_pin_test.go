@@ -106,3 +106,20 @@ func TestReleasedReadingsAreUpdatedInPlace(t *testing.T) {
 		t.Error("the update copied readings that have no pin")
 	}
 }
+
+// A pin would keep an index for each field of the source alive, while its query is charged by the selected readings.
+func TestFewFieldsOfAWideSourceAreNotPinned(t *testing.T) {
+	t.Parallel()
+	store := openPinnedStore(t)
+	store.writeRow(1000)
+	store.flushRows(t) // The newest rows of a memtable need no entry.
+	snapshot := store.Snapshot()
+	defer snapshot.Release()
+	selection := selectAllFields(snapshot.Catalog(), 0)
+	selection.Fields = selection.Fields[:50]
+	found, err := snapshot.NewReader().FindLatestRow(selection, row.AllTime)
+	requireNoError(t, err)
+	if found.IsPinned() || len(found.Timestamps) != len(selection.Fields) {
+		t.Errorf("the row has %d readings and IsPinned is %v, expected a copy of %d", len(found.Timestamps), found.IsPinned(), len(selection.Fields))
+	}
+}

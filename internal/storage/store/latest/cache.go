@@ -49,7 +49,7 @@ func NewCache(budget *memory.Budget) Cache {
 	return Cache{cache.New[row.SourceID, *block](budget, 1), cache.New[struct{}, *flushedRows](budget, 1)}
 }
 
-// copyRow updates the entry of selection.Source, which has fieldCount fields. If all its readings are selected and within times, it
+// copyRow updates the entry of selection.Source, which has fieldCount fields. If all fields of the source are selected and within times, it
 // sets reader.pinned. Otherwise it appends the selected readings from times.Min on to the empty reader.result, where
 // a reading after times.Max gets KindAbsent, and its field is added to NewerFields.
 // copyRow reports false if the entry is newer than the reader's state.
@@ -82,7 +82,8 @@ func (c Cache) copyRow(reader *Reader, selection catalog.Selection, fieldCount i
 	current.position = position
 	current.idleFlushCount = 0
 	c.recordGrowth(source, owner, current.estimateBytes()-previousBytes)
-	if len(selection.Fields) == len(current.sortedFields) && current.isWithin(times) {
+	// The pin of a subset would keep the slots of all fields alive, which no query is charged for.
+	if current.subset == nil && len(selection.Fields) == len(current.sortedFields) && current.isWithin(times) {
 		current.pinReadings(&reader.pinned)
 	} else {
 		current.copyReadings(&reader.result, selection.Fields, times)
