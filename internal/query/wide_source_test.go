@@ -47,3 +47,25 @@ func TestAnalysisOfAWideSourceReadsEachBlockOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOfAConditionSensorDoesNotCountAsTheResult(t *testing.T) {
+	const fieldCount, rowCount = 1000, 150_000
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, MemoryBytes: 4 << 20})
+	key, fields := querytest.MakeKey("turbine", "t1"), make([]row.NamedField, fieldCount)
+	for index := range fields {
+		fields[index] = row.NamedField{Name: fmt.Sprint("tag", index), Value: row.IntValue(1)}
+	}
+	for timestamp := range int64(rowCount) {
+		cluster.Write(key, timestamp, row.NamedField{Name: "status", Value: row.IntValue(0)})
+	}
+	cluster.Write(key, 0, fields...)
+	cluster.Flush()
+	condition, err := aggregate.ParseCondition("status == 0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	aggregation := aggregate.Aggregation{Functions: parseFunctions(t, "mean"), MaxGap: time.Second, Analysis: aggregate.Analysis{Conditions: []aggregate.Condition{condition}}}
+	if err := cluster.Services[0].Aggregate(t.Context(), makeRequest(t, `{turbine="t1"}`), aggregation, discardBuckets); err != nil {
+		t.Errorf("a result of one bucket per series gave %v", err)
+	}
+}

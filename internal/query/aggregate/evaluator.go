@@ -43,6 +43,15 @@ type Meter interface {
 	ChargeWork(cost int) error
 	// ReserveMemory precedes an allocation that lasts as long as its caller.
 	ReserveMemory(sizeBytes int) error
+	// SpareMemory returns the charge for optional copies, which do not count as the result. The Meter's owner releases it last.
+	SpareMemory() SpareMemory
+}
+
+// SpareMemory is the charge of buffers that a query can do without.
+type SpareMemory interface {
+	// TryGrow reports whether growthBytes were available, and are now charged.
+	TryGrow(growthBytes int) bool
+	Release()
 }
 
 // Evaluator turns the series of one shard at a time into buckets or window results. It is not safe for concurrent use.

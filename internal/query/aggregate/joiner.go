@@ -58,7 +58,7 @@ func (j *Joiner) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
 // SetSource finds the series that the conditions mean for the readings of selected within times.
 func (j *Joiner) SetSource(selected catalog.Selection, times row.TimeRange) error {
 	j.selected, j.conditionSeries = selected, j.conditionSeries[:0]
-	j.copies.reset(len(selected.Fields))
+	j.copies.reset(len(selected.Fields), j.meter.SpareMemory())
 	for index := range j.aggregation.Conditions {
 		series, err := j.findSeries(j.aggregation.Conditions[index].Sensor, times, false)
 		if err != nil {
@@ -105,7 +105,7 @@ func (j *Joiner) openCursor(maxGap uint64, convert chunkConverter, read func(*st
 		reader := takeIdle(&j.idleReaders, nil)
 		defer func() { j.idleReaders = append(j.idleReaders, reader) }()
 		return read(reader, func(timestamps []int64, values *codec.Column) error {
-			if err := j.memory.raiseTo(j.scratchCount*scratchBytes+j.copies.sizeBytes, j.meter); err != nil {
+			if err := j.memory.raiseTo(j.scratchCount*scratchBytes, j.meter); err != nil {
 				return err
 			}
 			return visit(timestamps, values)

@@ -22,7 +22,8 @@ var errCopyTooLarge = errors.New("the readings exceed the memory for copies")
 type sensorCopies struct {
 	sizeBytes, limitBytes int
 	chunksByKey           map[sensorCopyKey][]copiedChunk
-	// isFull means that a sensor has exceeded limitBytes, so no further one is copied.
+	memory                SpareMemory
+	// isFull means that a sensor has exceeded limitBytes or the spare memory, so no further one is copied.
 	isFull bool
 }
 
@@ -38,7 +39,9 @@ type copiedChunk struct {
 }
 
 // reset starts a source of which fieldCount series are read.
-func (c *sensorCopies) reset(fieldCount int) {
+func (c *sensorCopies) reset(fieldCount int, memory SpareMemory) {
+	c.memory = memory
+	memory.Release()
 	clear(c.chunksByKey)
 	c.sizeBytes, c.limitBytes, c.isFull = 0, min(copyBytesPerField*fieldCount, maxCopyBytes), fieldCount < 2
 }
@@ -73,7 +76,8 @@ func (j *Joiner) copySensor(reader *store.Reader, series catalog.Selection, key 
 	var chunks []copiedChunk
 	sizeBytes := copies.sizeBytes + overheadBytes
 	err := readChunks(reader, series, key.times, func(timestamps []int64, values *codec.Column) error {
-		if sizeBytes += overheadBytes + readingBytes*len(timestamps) + len(values.Text); sizeBytes > copies.limitBytes {
+		chunkBytes := overheadBytes + readingBytes*len(timestamps) + len(values.Text)
+		if sizeBytes += chunkBytes; sizeBytes > copies.limitBytes || !copies.memory.TryGrow(chunkBytes) {
 			return errCopyTooLarge
 		}
 		chunks = append(chunks, copiedChunk{
@@ -84,7 +88,7 @@ func (j *Joiner) copySensor(reader *store.Reader, series catalog.Selection, key 
 	if err != nil && !errors.Is(err, errCopyTooLarge) {
 		return err
 	}
-	if copies.isFull = sizeBytes > copies.limitBytes; copies.isFull {
+	if copies.isFull = err != nil || sizeBytes > copies.limitBytes; copies.isFull {
 		return nil
 	}
 	if copies.chunksByKey == nil {

@@ -20,6 +20,7 @@ type aggregator struct {
 	part            *aggregate.Plan
 	field           row.FieldIndex // Of the current series.
 	evaluatorMemory resources.Reservation
+	spareMemory     resources.SpareCharge
 
 	groups      GroupTable
 	shardGroups *GroupTable // Those of the current shard, if they are to be cached.
@@ -32,6 +33,7 @@ func newAggregator(owner *worker) *aggregator {
 	empty := resources.Reservation{Budget: owner.executor.budget}
 	a := &aggregator{worker: owner, part: owner.plan.Evaluation, evaluatorMemory: empty, groups: GroupTable{Memory: empty}}
 	a.recorder = seriesRecorder{cacheableBuckets: countCacheableBuckets(owner.plan), memory: empty}
+	a.spareMemory.Budget = owner.executor.budget
 	a.evaluator = aggregate.NewEvaluator(a.part, a)
 	return a
 }
@@ -39,6 +41,7 @@ func newAggregator(owner *worker) *aggregator {
 func (a *aggregator) releaseMemory() {
 	a.groups.Memory.Release()
 	a.evaluatorMemory.Release()
+	a.spareMemory.Release()
 }
 
 func (a *aggregator) setPart(part *aggregate.Plan) {
@@ -89,6 +92,8 @@ func (a *aggregator) WriteGroup(key, name []byte, buckets []aggregate.Bucket) er
 func (a *aggregator) ChargeWork(cost int) error { return a.charge(cost) }
 
 func (a *aggregator) ReserveMemory(sizeBytes int) error { return a.evaluatorMemory.Grow(sizeBytes) }
+
+func (a *aggregator) SpareMemory() aggregate.SpareMemory { return &a.spareMemory }
 
 // flushGroups sends the partial groups, which the coordinator merges.
 func (a *aggregator) flushGroups() error {

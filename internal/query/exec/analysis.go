@@ -16,8 +16,9 @@ func (w *worker) analyzeShard(task *shardTask) error {
 		}
 		return w.aggregator.evaluator.FinishShard()
 	}
-	filter := &readingFilter{worker: w, memory: resources.Reservation{Budget: w.executor.budget}}
+	filter := &readingFilter{worker: w, memory: resources.Reservation{Budget: w.executor.budget}, spareMemory: resources.SpareCharge{Budget: w.executor.budget}}
 	defer filter.memory.Release()
+	defer filter.spareMemory.Release()
 	filter.joiner = aggregate.NewJoiner(&w.plan.Aggregation, filter)
 	filter.joiner.SetShard(w.snapshot, w.reader)
 	if w.plan.Operation == plan.OperationLabelValues {
@@ -29,13 +30,16 @@ func (w *worker) analyzeShard(task *shardTask) error {
 // readingFilter sends the readings of one shard that satisfy the plan's conditions. It implements aggregate.Meter.
 type readingFilter struct {
 	*worker
-	joiner *aggregate.Joiner
-	memory resources.Reservation
+	joiner      *aggregate.Joiner
+	memory      resources.Reservation
+	spareMemory resources.SpareCharge
 }
 
 func (f *readingFilter) ChargeWork(cost int) error { return f.charge(cost) }
 
 func (f *readingFilter) ReserveMemory(sizeBytes int) error { return f.memory.Grow(sizeBytes) }
+
+func (f *readingFilter) SpareMemory() aggregate.SpareMemory { return &f.spareMemory }
 
 func (f *readingFilter) copySource(selection catalog.Selection) error {
 	f.beginSource(selection.Source)
