@@ -24,9 +24,11 @@ const maxClockSkew = 10 * time.Minute
 // markerPlan holds the end of each selected series, and the names of those that a marker cannot correct.
 type markerPlan struct {
 	markers []client.Reading
-	// successorMarkers end the values that successors still held when the selected series began.
+	// successorMarkers end the values that series which report again later still held when the tag changed.
 	successorMarkers       []client.Reading
 	unmatched, overlapping []string
+	// unresolved describes the earlier values that may count beside another series, and have no certain end.
+	unresolved []string
 }
 
 // endSeriesCommand states that one series continues another, which the readings alone cannot show (journal/changing-tags.md).
@@ -60,7 +62,7 @@ func (c *endSeriesCommand) Run(ctx context.Context) error {
 	fmt.Printf("%s %d series.\n", map[bool]string{true: "Ended", false: "This would end"}[c.Confirm], len(markers))
 	printMarkers(markers)
 	if len(plan.successorMarkers) > 0 {
-		fmt.Printf("%d successors have earlier readings too. Their last earlier value ends where the old series begins:\n", len(plan.successorMarkers))
+		fmt.Printf("%d series that report again have earlier readings too. Their last earlier value ends where the next series begins:\n", len(plan.successorMarkers))
 		printMarkers(plan.successorMarkers)
 	}
 	if len(plan.unmatched) > 0 {
@@ -69,6 +71,10 @@ func (c *endSeriesCommand) Run(ctx context.Context) error {
 	if len(plan.overlapping) > 0 {
 		err = errors.Join(err, fmt.Errorf("%d series overlap their successors, and end at their own last reading. The time in which both "+
 			"have readings counts twice, unless you delete that time from the old series and run this command again: %s", len(plan.overlapping), formatList(plan.overlapping)))
+	}
+	if len(plan.unresolved) > 0 {
+		err = errors.Join(err, fmt.Errorf("%d earlier values may count twice, because the readings do not show where they end. "+
+			"Import a staleness marker at the time at which the tag changed: %s", len(plan.unresolved), formatList(plan.unresolved)))
 	}
 	if !c.Confirm {
 		err = errors.Join(err, errNotConfirmed)
@@ -103,8 +109,12 @@ func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Clie
 			end, isFound, err = findFirstReading(ctx, cluster, successor, last.Time)
 		}
 		isMatched := isFound && end.Before(limit)
+		chain := newTagChain(cluster, &plan, last.Labels, c.Successor, limit)
 		if isMatched && !handover.IsZero() && handover.Before(end) { // At end, the successor has a reading.
-			plan.successorMarkers = append(plan.successorMarkers, client.Reading{Labels: successor, Time: handover})
+			err = chain.endEarlierValue(ctx, successor, handover)
+		}
+		if isMatched && !isOverlapping && err == nil {
+			err = chain.endValuesBefore(ctx, last.Labels, end)
 		}
 		switch {
 		case err != nil:

@@ -15,6 +15,20 @@ That rule missed an overlap if all readings of the old series lie between two of
 but in both cases the successor's earlier value must not last into the old series. So a second marker ends it at the old series' first reading, and nothing needs to be reported (`TestEndSeriesEndsAnEarlierValueOfTheSuccessor`).
 Those markers are written first, because a repeated command skips the series that have ended.
 
-**Cost.** One more query per series, and three or more if its successor has earlier readings.
+## A tag that returns after two other values
+
+Another model's test took a tag through a, b, c, a. The commands from b to c and from c to a exited with 0, and six hours counted as eight: the second marker ended a where c began, because no command names the change from a to b.
+
+Both a and b then have a marker at c's first reading, and b has readings between a's last value and that marker. Whichever command completes that evidence ends a at b's first reading, and repeats the check there, so chains of any length work in any order.
+If another series that differs only in the changed tags reports at that time, the markers may belong to different changes. If b has an open value from before a's, the two may have overlapped. In both cases the command names the series and exits with 1 (`TestEndSeriesEndsAReturningTagAtItsFirstChange`).
+
+| Option | Why not |
+|---|---|
+| End a at the next reading of any series that differs only in the changed tags | For a renamed turbine those are all turbines of its farm |
+| Correct the markers of series that never report again too | Two sources that are merged into one would end each other |
+
+**Limit.** A chain is followed only through the tags in `--successor` of the current command.
+
+**Cost.** Two more queries per series, and four or more if its successor has earlier readings.
 
 **Tests.** `TestEndSeriesIgnoresFutureReadingsAndReportsAnOverlap`. `TestEndSeriesEndsNumbersAndStrings` and `TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins` had required that strings stay open, and now require their markers.

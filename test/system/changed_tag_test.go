@@ -138,3 +138,45 @@ func TestEndSeriesEndsAnEarlierValueOfTheSuccessor(t *testing.T) {
 		t.Errorf("ten minutes of 60 have the integral %q with the error %v, expected 10", output, err)
 	}
 }
+
+// Each letter of owners is the tag of one hour at 1 kW. Each pair of changes is the old and the new tag of one command.
+func TestEndSeriesEndsAReturningTagAtItsFirstChange(t *testing.T) {
+	runInParallel(t)
+	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
+	const start = 1_699_920_000
+	for turbine, current := range []struct {
+		owners, changes string
+		expectsFailure  bool
+	}{
+		{"abbcca", "bc ca", false},
+		{"abbcca", "ca bc", false},
+		{"abcda", "bc cd da", false},
+		{"abcda", "da bc cd", false},
+		{"abcda", "cd da bc", false},
+		{"abcad", "bc ca ad", false},
+		{"babca", "bc ca", true}, // The first value of b counts beside a.
+	} {
+		var lines strings.Builder
+		for hour, owner := range current.owners {
+			fmt.Fprintf(&lines, "m,owner=%c,turbine=t%d power=1 %d000000000\n", owner, turbine, start+3600*hour)
+		}
+		requireWrite(t, node, "", lines.String(), http.StatusNoContent)
+		var err error
+		for change := range strings.FieldsSeq(current.changes) {
+			requireNoError(t, err)
+			_, err = node.Run("end-series", fmt.Sprintf(`{turbine="t%d",owner="%c"}`, turbine, change[0]), "--successor", "owner="+change[1:], "--confirm")
+		}
+		if current.expectsFailure {
+			if err == nil || !strings.Contains(err.Error(), `owner="a"`) || !strings.Contains(err.Error(), `owner="b"`) {
+				t.Errorf("%+v gave the error %v, expected one that names a and b", current, err)
+			}
+			continue
+		}
+		requireNoError(t, err)
+		output, err := node.Run("export", fmt.Sprintf(`{turbine="t%d"}`, turbine), "--group-by", "", "--max-gap", "5h", "--functions", "integral",
+			"--start", fmt.Sprint(start), "--end", fmt.Sprint(start+3600*len(current.owners)))
+		if err != nil || !strings.HasSuffix(strings.TrimSpace(output), fmt.Sprint(",", len(current.owners))) {
+			t.Errorf("%+v has the integral %q with the error %v, expected %d", current, output, err, len(current.owners))
+		}
+	}
+}
