@@ -33,4 +33,29 @@ Real processes behind a proxy that shares its rate fairly and buffers without li
 | 3 such batches | 256 kbit/s | 165 | 64%: the first attempt times out, because the proxy hides its progress |
 | `import` of 620,000 readings | 256 kbit/s | 75 | 98% |
 
-**Cost.** A shard's first download takes 3 more calls. A new or idle client sends one large batch alone before the others.
+Catch-up of 24 shards through the kernel's `tbf` with an MTU of 1,500, where both directions share the rate. One run each:
+
+| Link | By | Seconds | Useful share of the link |
+|---|---|---|---|
+| 100 Mbit/s | Seals at 1 MiB | 13.6 | 90% |
+| 10 Mbit/s | Default seal size | 35 | 88% |
+| 2 Mbit/s | Default seal size | 47 | 82% |
+| 256 kbit/s | Default seal size, entries of 4 kB and of 160 kB | 59, 227 | 51%, 53% |
+| 256 kbit/s | Seals at 256 KiB | 438 | 48%, with 33 failed downloads that resumed |
+
+**Cost.** A shard's first download takes 3 more calls. `ABSENCE=pause:20 BEFORE=20 AFTER=8 bench/catch-up.sh` at 2.5 million readings/s on three cores took 2.2 s in all three runs before and all three after; it samples once a second.
+A new or idle client sends one large batch alone before the others. An import of 16 million readings on loopback took 4.69, 4.36 and 4.44 s before, and 5.00, 4.40 and 4.82 s after, alternately.
+
+## Other fixed timeouts on these paths
+
+- A node ended every upload after 5 minutes, so a legal batch of 16 MiB never passed 256 kbit/s. Each 16 kB received now adds a second. A node that is short of memory still aborts slow uploads.
+- A repeated or resumed `import` reads up to a million stored readings in one query, which a slow link cannot deliver within the query timeout. After a minute it keeps what it has compared, and divides the rest by time.
+
+Both were found by reading, and have unit tests only.
+
+## What still stands in the way
+
+- At 256 kbit/s, catch-up gets half of the link. The rest is a constant 120 kbit/s in both directions together, probably the heartbeats of 25 groups with their TCP overhead.
+- Entries have a fixed window of 24 MiB per peer, and frames of up to 4 MiB. Behind the proxy at 256 kbit/s, a backlog of 24 entries of 280 kB was unfinished after 300 s: the frame connection timed out again and again, and each time lost its frame.
+  The likely cause is the retransmission timeout of 2 s on a window that the proxy keeps closed, since `tbf` showed no such timeout. A smaller backlog passed that proxy at 1 Mbit/s.
+  A fix needs one window for all groups of a peer, because each group sends at least one entry. `TestKnownIssueEntriesInFlightExceedASlowLink` shows the excess.

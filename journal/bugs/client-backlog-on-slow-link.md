@@ -8,4 +8,4 @@
 
 **Fix.** A window limits the bytes in flight, and `RequestTimeout` measures silence ([slow-links.md](../slow-links.md)). It only delays attempts, so batch IDs and the order of overlapping batches are unchanged.
 
-**Tests.** `TestBacklogDrainsOverASlowLink`, `TestUploadWindowOpensOnAFastLink`, `TestSilentNodeTimesOutAfterRequestTimeout`.
+**Tests.** `TestBacklogDrainsOverASlowLink`, `TestUploadWindowOpensOnAFastLink`, `TestSilentNodeTimesOutAfterRequestTimeout`, `TestUploadDeadlineOutlastsALargeBodyOnASlowLink`, `TestComparisonDividesASlowQuery`.
