@@ -34,7 +34,7 @@ A table counts as filling if it grows by a sixteenth within a second. A retry on
 ## Refused panels
 
 The cause was the receiving node's admission. A query held its slot while it waited for the directory, and that wait counted as its latency. The writes were delayed by the same directory,
-so the node paused between queries for 64 times that latency, up to 2 s. A query now frees its slot for the wait, and takes it back without queueing. Releasing it for good would let a panel with one unknown name bypass the limit.
+so the node paused between queries for 64 times that latency, up to 2 s. A query now frees its slot for the wait, and takes it back within [a limit of its own](bugs/queries-bypass-their-limit-after-a-lookup.md). Releasing it for good would let a panel with one unknown name bypass the limit.
 
 Three nodes of one core, 3,000 turbines, 90 dashboards, an empty cluster, and 55 ms added to each lookup, as measured on 48 machines. Three alternating runs of 8 s:
 

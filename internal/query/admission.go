@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/query/fanout"
@@ -19,6 +21,8 @@ type Ticket struct {
 	buffers resources.BufferCharge
 	// subscriberBytes is the part of buffers that counts in Budget.SubscriberBytes.
 	subscriberBytes int64
+	// resumedSlot, unless nil, is a slot of ResumedQueries. An abandoned lookup may set it after Release.
+	resumedSlot atomic.Pointer[admission.Slot]
 }
 
 // ErrQueueFull is the ErrOverloaded of a node that does not start a query.
@@ -69,7 +73,7 @@ const maxSuspendedQueries = 1024
 func (t *Ticket) Bind(ctx context.Context) context.Context { return fanout.WithSuspender(ctx, t) }
 
 // Suspend implements fanout.Suspender.
-func (t *Ticket) Suspend() (resume func()) {
+func (t *Ticket) Suspend() (resume func(context.Context)) {
 	s := t.service
 	var resumeSlot func()
 	if s.suspendedCount.Add(1) <= maxSuspendedQueries {
@@ -79,9 +83,26 @@ func (t *Ticket) Suspend() (resume func()) {
 		s.suspendedCount.Add(-1)
 		return nil
 	}
-	return func() {
+	t.replaceResumedSlot(nil)
+	return func(ctx context.Context) {
+		defer s.suspendedCount.Add(-1)
+		// One lookup answers many queries at once. Those have been admitted, so only ctx ends this wait.
+		slot := new(admission.Slot)
+		if s.budget.ResumedQueries.Acquire(ctx, &admission.Ticket{Priority: admission.Dashboard}, slot, time.Time{}) != nil {
+			return
+		}
+		t.replaceResumedSlot(slot)
+		if ctx.Err() != nil { // Release may have run already.
+			t.replaceResumedSlot(nil)
+			return
+		}
 		resumeSlot()
-		s.suspendedCount.Add(-1)
+	}
+}
+
+func (t *Ticket) replaceResumedSlot(slot *admission.Slot) {
+	if previous := t.resumedSlot.Swap(slot); previous != nil {
+		previous.Release()
 	}
 }
 
@@ -129,6 +150,7 @@ func (t *Ticket) Release() {
 	}
 	t.buffers.Release()
 	t.slot.Release()
+	t.replaceResumedSlot(nil)
 }
 
 // Reservation accounts for a result that the caller of a Service retains. It is safe for concurrent use.

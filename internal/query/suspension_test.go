@@ -75,3 +75,66 @@ func TestQueriesThatWaitForTheDirectoryAreBounded(t *testing.T) {
 		t.Errorf("%d queries were admitted, expected little more than %d", actual, maxSuspendedQueries)
 	}
 }
+
+// burstRouter answers all lookups together, once isAnswered is closed.
+type burstRouter struct {
+	Router
+	isAnswered chan struct{}
+}
+
+func (r burstRouter) PlanRead(_ [][]*labels.Matcher, _ bool, beforeWait func()) (directory.ReadPlan, error) {
+	beforeWait()
+	<-r.isAnswered
+	return directory.ReadPlan{}, context.DeadlineExceeded
+}
+
+// runBurst sends queryCount queries that wait for one lookup, and returns the most slots that were held after it.
+func runBurst(t *testing.T, queryCount int, timeout time.Duration) (maxHeldCount int) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &Service{budget: resources.NewBudget(admission.NewQueue(1), memory.NewBudget(64<<20))}
+		router := burstRouter{isAnswered: make(chan struct{})}
+		dispatcher := &fanout.Dispatcher{Config: Config{Router: router}}
+		var queries sync.WaitGroup
+		var mutex sync.Mutex
+		for range queryCount {
+			queries.Go(func() {
+				ticket, err := service.Admit(t.Context())
+				if err != nil {
+					t.Errorf("Admit returned %v, expected nil", err)
+					return
+				}
+				defer ticket.Release()
+				startTime := time.Now()
+				_ = dispatcher.VisitShards(ticket.Bind(t.Context()), &plan.Plan{Request: Request{Timeout: timeout}}, nil, nil)
+				if elapsed := time.Since(startTime); elapsed > timeout {
+					t.Errorf("the query took %v, expected at most its timeout of %v", elapsed, timeout)
+				}
+				heldCount, _ := service.budget.Queries.CountSlots(admission.Dashboard)
+				mutex.Lock()
+				maxHeldCount = max(maxHeldCount, heldCount)
+				mutex.Unlock()
+				time.Sleep(10 * time.Millisecond)
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		close(router.isAnswered)
+		queries.Wait()
+		synctest.Wait()
+		for _, resource := range []*admission.Resource{service.budget.Queries, service.budget.ResumedQueries} {
+			if heldCount, waiterCount := resource.CountSlots(admission.Dashboard); heldCount+waiterCount != 0 || service.suspendedCount.Load() != 0 {
+				t.Errorf("%d slots are held, %d awaited and %d suspended, expected none", heldCount, waiterCount, service.suspendedCount.Load())
+			}
+		}
+	})
+	return maxHeldCount
+}
+
+func TestQueriesResumeWithinTheLimitAfterASharedLookup(t *testing.T) {
+	const maxSlotsPerCore = 128
+	// The shorter timeouts end during the lookup, and during the wait for a slot.
+	for _, timeout := range []time.Duration{time.Hour, 50 * time.Millisecond, 125 * time.Millisecond} {
+		if actual := runBurst(t, 900, timeout); actual > maxSlotsPerCore {
+			t.Errorf("%d queries with a timeout of %v held a slot at once, expected at most %d", actual, timeout, maxSlotsPerCore)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,10 +68,11 @@ func (d *Dispatcher) planRead(ctx context.Context, p *plan.Plan, selectors [][]*
 	}
 	isLinearizable := p.Consistency == plan.ConsistencyLeader
 	lookUp := func() (visited directory.ReadPlan, err error) {
-		var resume func()
+		var resume func(context.Context)
 		defer func() {
 			if resume != nil {
-				resume()
+				resume(ctx)
+				err = cmp.Or(err, context.Cause(ctx))
 			}
 			if recovered := recover(); recovered != nil {
 				err = plan.ReportPanic(recovered)

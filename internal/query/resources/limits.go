@@ -8,6 +8,8 @@ import (
 
 const (
 	maxQueriesPerCore = 128
+	// maxResumedQueriesPerCore equals the limit that Limits.Queries adapts to while the cores are busy.
+	maxResumedQueriesPerCore = 8
 	// queryLease is how long a query counts as in flight. A longer one is a scan, or waits for its client or an election.
 	queryLease = 200 * time.Millisecond
 	// maxQueryDelay is how long a query waits for its start.
@@ -26,6 +28,9 @@ var ErrQueryRefused = admission.DescribeRefusal("query", maxQueryDelay)
 type Limits struct {
 	// Queries has a slot for each query that the node has received, until it has answered.
 	Queries *admission.Resource
+	// ResumedQueries has one for each query that has waited for the directory, in addition to its slot of Queries.
+	// Such a query cannot wait for Queries, whose holders may all be waiting to share its answer.
+	ResumedQueries *admission.Resource
 	// PeerQueries has one for each part of a query that another node has admitted.
 	PeerQueries *admission.Resource
 	// LongQueries replaces Queries for a long range. Its few slots let the memory of each show before more start.
@@ -42,11 +47,15 @@ func (b *Budget) createLimits() {
 		_, waiterCount := q.Cores.CountSlots(priority)
 		return waiterCount <= maxWaitersPerCore*coreCount
 	}
+	hasCoreForQuery := func(admission.Priority) bool {
+		return hasShortCoreQueue(admission.Dashboard, maxDashboardWaitersPerCore)
+	}
 	b.PeerQueries = q.NewResource(admission.Options{
 		Name: "peer_query", Limit: maxQueriesPerCore * coreCount, Lease: queryLease, MaxDelay: maxQueryDelay, OverloadDelay: 200 * time.Millisecond, IsAdaptive: true,
-		HasRoom: func(admission.Priority) bool {
-			return hasShortCoreQueue(admission.Dashboard, maxDashboardWaitersPerCore)
-		},
+		HasRoom: hasCoreForQuery,
+	})
+	b.ResumedQueries = q.NewResource(admission.Options{
+		Name: "resumed_query", Limit: maxResumedQueriesPerCore * coreCount, Lease: queryLease, HasRoom: hasCoreForQuery,
 	})
 	b.Queries = q.NewResource(admission.Options{
 		Name: "query", Limit: maxQueriesPerCore * coreCount, Lease: queryLease, MaxDelay: maxQueryDelay, OverloadDelay: 50 * time.Millisecond, IsAdaptive: true, IsPaced: true,
@@ -54,7 +63,8 @@ func (b *Budget) createLimits() {
 		HasRoom: func(priority admission.Priority) bool {
 			heldCount, _ := b.Queries.CountSlots(priority)
 			_, peerWaiterCount := b.PeerQueries.CountSlots(priority)
-			return hasShortCoreQueue(admission.Dashboard, maxDashboardWaitersPerCore) && (heldCount < coreCount || peerWaiterCount == 0)
+			_, resumedWaiterCount := b.ResumedQueries.CountSlots(priority)
+			return hasCoreForQuery(priority) && resumedWaiterCount == 0 && (heldCount < coreCount || peerWaiterCount == 0)
 		},
 	})
 	b.LongQueries = q.NewResource(admission.Options{
