@@ -27,7 +27,7 @@ func (w *worker) checkConditionFields(selection catalog.Selection) error {
 		return nil
 	}
 	conditions := catalog.Selection{Source: selection.Source, Fields: slices.DeleteFunc(slices.Clone(selection.Fields), func(field row.FieldIndex) bool {
-		return !slices.Contains(w.plan.ConditionFields, string(w.catalog.FieldName(selection.Source, field)))
+		return !slices.Contains(w.plan.ConditionFields, w.catalog.FieldName(selection.Source, field))
 	})}
 	floors := w.snapshot.FindFloors(conditions)
 	refusal := aggregate.CheckReadingsRetained(floors, w.plan.Range)
