@@ -1,5 +1,7 @@
 # Where the time goes on 360 machines
 
+[five-hundred-machines.md](five-hundred-machines.md) has the table after the changes that this one led to.
+
 ## Questions
 
 This version had run on at most 12 machines. One machine cannot show what separate networks, disks and slow hosts do to the tail.
