@@ -184,3 +184,29 @@ In the first 8 s queries take about a third of the core: 14% themselves, and the
 |---|---|
 | The wait for the write window and its refusals count as the writes' delay | 0.13, 0.33, 0.43, 0.67; 0.04, 0.55, 0.71, 0.75 |
 | And queries start at 2 per core, and pause until the first write has ended | 0.61, 0.78; 0.71, 0.75 |
+
+## Queries on CPU-starved nodes
+
+**Cause.** With 32 nodes on one core, `query` refused 27 of 1,550 queries while the nodes refused 4,600 writes. The pauses follow the median of the writes that end in time, and a query's own latency without its wait for the directory.
+But the median on such a node was 30 to 150 ms while writes that needed the directory took seconds, and timeouts are no samples. The admitted queries took 6% of the core themselves.
+Their larger cost was elsewhere: twice the directory calls, nine times the failed ones, and 4,700 more sockets. The version in which a query keeps its slot during that wait was no better: 0.01 against 0.10 M/s, one run each.
+
+**Fix.** The kernel's `schedstat` tells such a node from one with a slow disk, a slow directory or a full core of its own: its threads waited 40 to 100 times as long as they ran.
+While that holds and one sampled live write is late, finished or not, [a query starts every 10 s](../docs/scheduling.md#queueing-delay).
+
+Cold starts on one core, side by side on a machine with a load average of 50 to 200. The control alone varied from 0.26 to 0.46 M/s in the first row.
+
+| Goodput, M/s | No dashboards | Before | After |
+|---|---|---|---|
+| 32 nodes, 7,000 turbines, 233 dashboards, 24 s; late from 250 ms | 0.46 | 0.18 | 0.50 |
+| The same with the final rule, in a later run | | | 0.50 |
+| The first row, with `perf` attached to the last column alone | 0.26 | 0.22 | 0.20 |
+| 24 nodes, 5,000 turbines, 170 dashboards, first 8 s; late from 250 ms | 0.66 | 0.52 | 0.64 |
+
+**The price:** 89 to 95% of the panels of the overloaded 32 nodes fail, against 20%. Clusters that carry their load refuse about as many as before: 0 against 1 of 601 on 24 nodes, and 676 against 621 of 2,040 on nine saturated ones.
+
+| Attempt | Result, one run each |
+|---|---|
+| Late means a median over 400 or 150 ms | 0.41 and 0.29 M/s in the first 8 s on 24 nodes. Unchanged code had 0.28, and refusing every query 0.60 |
+| Only finished writes and refusals count | 0.03 against 0.07 M/s without dashboards, on 32 nodes where almost no write finishes. With `perf` attached |
+| Late from 250 ms, and for 3 s after the write | It refused 21 panels against 0 on 24 nodes, and 651 against 189 on nine, for no gain in goodput |

@@ -9,9 +9,10 @@ const (
 	// and for minWaitShare of the time of its cores. Threads that only wait for each other stay far below that ratio.
 	minWaitRatio = 16
 	minWaitShare = 0.5
-	// A live write is late from lateWriteLatency beyond the batch delay, until lateWriteLifetime after its end.
-	lateWriteLatency  = 250 * time.Millisecond
-	lateWriteLifetime = 3 * time.Second
+	// A live write is late from lateWriteLatency beyond the batch delay. After its end it counts for as long
+	// as it was late, up to maxLateWriteLifetime. So a short stall delays queries, and refuses none.
+	lateWriteLatency     = 500 * time.Millisecond
+	maxLateWriteLifetime = 3 * time.Second
 	// starvedPause separates the queries of a CPU-starved process with a late write.
 	starvedPause = 10 * time.Second
 	// The CPU times are read only while queries follow a late write, and less often once the process is starved.
@@ -40,8 +41,9 @@ func (q *Queue) EndLiveWrite(ticket *Ticket) {
 		return
 	}
 	ticket.isTimed = false
-	if now := q.readClock(); int64(now) >= q.timedWriteDue.Load() {
-		q.lateWriteUntil.Store(int64(now + lateWriteLifetime))
+	now := q.readClock()
+	if lateness := now - time.Duration(q.timedWriteDue.Load()); lateness > 0 {
+		q.lateWriteUntil.Store(max(q.lateWriteUntil.Load(), int64(now+min(lateness, maxLateWriteLifetime))))
 	}
 	q.timedWriteDue.Store(0)
 }

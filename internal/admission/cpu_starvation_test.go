@@ -69,10 +69,10 @@ func countServedQueries(t *testing.T, phases ...starvationCase) (servedCounts []
 var starvedCase = starvationCase{runningShare: 0.04, waitingShare: 3, tailLatency: 2950 * time.Millisecond}
 
 func TestCPUStarvedNodeWithLateWritesServesFewQueries(t *testing.T) {
-	for _, phase := range []starvationCase{starvedCase, {runningShare: 0.04, waitingShare: 3, tailLatency: 330 * time.Millisecond}} {
+	for _, phase := range []starvationCase{starvedCase, {runningShare: 0.04, waitingShare: 3, tailLatency: 1650 * time.Millisecond}} {
 		servedCounts, sampleCount := countServedQueries(t, phase)
-		if servedCounts[0] < 2 || servedCounts[0] > 10 || sampleCount > 25 {
-			t.Errorf("%+v: %d queries were served with %d samples, expected 2 to 10 with at most 25", phase, servedCounts[0], sampleCount)
+		if servedCounts[0] < 2 || servedCounts[0] > 40 || sampleCount > 25 {
+			t.Errorf("%+v: %d queries were served with %d samples, expected 2 to 40 with at most 25", phase, servedCounts[0], sampleCount)
 		}
 	}
 }
@@ -82,7 +82,7 @@ func TestQueriesAreServedUnlessTheNodeIsCPUStarvedAndWritesAreLate(t *testing.T)
 		"a slow disk or an election": {runningShare: 0.3, waitingShare: 0.1, tailLatency: 2950 * time.Millisecond},
 		"a saturated core":           {runningShare: 1, waitingShare: 3, tailLatency: 2950 * time.Millisecond},
 		"an idle node, a busy host":  {runningShare: 0.001, waitingShare: 0.1, tailLatency: 2950 * time.Millisecond},
-		"no late write":              {runningShare: 0.04, waitingShare: 3, tailLatency: 180 * time.Millisecond},
+		"no late write":              {runningShare: 0.04, waitingShare: 3, tailLatency: 480 * time.Millisecond},
 	} {
 		if servedCounts, _ := countServedQueries(t, phase); servedCounts[0] != 200 {
 			t.Errorf("%s: %d queries were served, expected 200", name, servedCounts[0])
@@ -96,5 +96,13 @@ func TestQueriesAreServedUnlessTheNodeIsCPUStarvedAndWritesAreLate(t *testing.T)
 func TestCPUTimesAreNotReadWithoutALateWrite(t *testing.T) {
 	if _, sampleCount := countServedQueries(t, starvationCase{runningShare: 0.5}); sampleCount != 0 {
 		t.Errorf("ReadCPUTimes was called %d times, expected 0", sampleCount)
+	}
+}
+
+func TestShortStallsOfACPUStarvedNodeRefuseNoQuery(t *testing.T) {
+	phase := starvedCase
+	phase.tailLatency = 680 * time.Millisecond
+	if servedCounts, _ := countServedQueries(t, phase); servedCounts[0] != 200 {
+		t.Errorf("%d queries were served, expected 200", servedCounts[0])
 	}
 }

@@ -15,9 +15,9 @@ func TestOnlyLateLiveWritesPauseTheQueriesOfACPUStarvedNode(t *testing.T) {
 		isPaused        bool
 	}{
 		{"prompt writes", "", 25 * time.Millisecond, false},
-		{"slow writes", "", time.Second, true},
+		{"slow writes", "", 2 * time.Second, true},
 		{"writes that time out", "", time.Minute, true},
-		{"slow backfill", " 1", time.Second, false},
+		{"slow backfill", " 1", 2 * time.Second, false},
 	} {
 		runModel(t, test.commitLatency, func(t *testing.T, writer *Writer, _ *queueEngine) {
 			queue, start := writer.config.Queue, time.Now()
