@@ -210,3 +210,15 @@ Cold starts on one core, side by side on a machine with a load average of 50 to 
 | Late means a median over 400 or 150 ms | 0.41 and 0.29 M/s in the first 8 s on 24 nodes. Unchanged code had 0.28, and refusing every query 0.60 |
 | Only finished writes and refusals count | 0.03 against 0.07 M/s without dashboards, on 32 nodes where almost no write finishes. With `perf` attached |
 | Late from 250 ms, and for 3 s after the write | It refused 21 panels against 0 on 24 nodes, and 651 against 189 on nine, for no gain in goodput |
+
+**On 96 nodes the target is still missed.**
+
+| 96 nodes on three cores into 4.1 M/s; with 1,000 dashboards, without | Seconds 21 to 40, of the load | All 40 s, M/s |
+|---|---|---|
+| Late from 250 ms | 15; 28% | 0.40; 0.92 |
+| The final rule | 8; 22% | 0.59; 0.60 |
+
+- The control is far below the load too, and is unstable. Its first 8 s had 0.48 to 0.89 M/s in three runs, against 0.08 to 0.55 with dashboards. First touches of huge pages take 17 to 28% of the cores, and the monitor threads 11%.
+- Queries themselves now take 1% of the cores. Their connections and refusals take about 3%, and reading `schedstat` took 1.6% at twice the final rate.
+- 440 to 580 queries are still admitted in the first 8 s, presumably most before a write is late (`TestKnownIssueCPUStarvedNodeAdmitsAllQueriesUntilAWriteIsLate`).
+- Admission alone may not suffice: a build that refused every query had 0.26 M/s in the first 8 s, in one run. It had 3,000 more sockets and four times the directory calls of the control. Why is not known.
