@@ -282,7 +282,7 @@ func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
 		r.releaseSlots()
 		routes, epoch, err := r.resolveDemands(decoded.Demands)
 		if err != nil {
-			return newError(Rejected, "a new turbine has no shard yet: %v", err)
+			return newError(Rejected, "this node could not look up the shard of a turbine: %v", err)
 		}
 		// The client sends a refused turbine's rows to its reserved destination, where checkRoutes refuses them.
 		reservedRoutes, err := r.findReservedRoutes(decoded.Demands, routes, epoch)

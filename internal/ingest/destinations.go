@@ -77,7 +77,7 @@ func (r *requestState) findRoutes() ([]sharding.Route, sharding.DirectoryEpoch, 
 	}
 	routes, epoch, err := resolveRoutes(demands, r.deadline)
 	if err != nil {
-		return nil, 0, newError(Rejected, "a new turbine has no shard yet: %v; nothing was stored, send the batch again", err)
+		return nil, 0, newError(Rejected, "this node could not look up the shard of a turbine: %v; nothing was stored, send the batch again", err)
 	}
 	return routes, epoch, nil
 }

@@ -20,7 +20,7 @@ var directoryMutants = []mutant{
 		{"cluster/directory/reads.go", "if failed.Epoch != c.Epoch {", "if failed.Epoch>>16 != c.Epoch>>16 {"},
 	}},
 	{"known turbines of a request are sent while its new ones have no shard", directoryTest, false, []substitution{
-		{"ingest/destinations.go", `return nil, 0, newError(Rejected, "a new turbine has no shard yet: %v; nothing was stored, send the batch again", err)`,
+		{"ingest/destinations.go", `return nil, 0, newError(Rejected, "this node could not look up the shard of a turbine: %v; nothing was stored, send the batch again", err)`,
 			"routes, epoch, _ = r.writer.router.FindCachedRoutes(demands)\n\t\tr.bucket = append(r.bucket, 0)"},
 		{"ingest/writer.go", "lines := r.invalidLines\n", "if len(r.bucket) > 0 {\n\t\treturn newError(Unknown, \"incomplete\")\n\t}\n\tlines := r.invalidLines\n"},
 	}},
