@@ -24,4 +24,17 @@ Old and new ran alternately, on three cores that they shared with the node.
 
 The second comparison of gaps costs only imports that fill some. With every other one of 4 million readings stored, an ordered file took 7.0 to 8.2 s for 5.2 to 5.6, and a shuffled one 13.3 to 14.7 s for 9.0 to 11.0. A repeated import took 6.2 to 6.8 s in both.
 
-**Tests.** `TestImportKeepsAWriteThatFollowsItsComparison`, `TestImportKeepsAWriteIntoAGap`.
+That factor of 1.4 did not hold for many series. Another model's test filled a gap of 30,000 turbines, and took 2.2 to 3.8 times as long as without the second comparison.
+A block then needs dozens of selectors. The importer built each half of a selector that was too long in full, which took 31% of its CPU time, and it sent the queries one by one.
+
+| 30,000 turbines, 20 rows of 4 fields; three nodes and the import on four cores | Seconds |
+|---|---|
+| Without the second comparison | 7.9, 8.0, 8.1 |
+| With it | 19.7, 18.7, 18.5 |
+| A selector is abandoned once it is too long | 15.8, 16.1, 14.8 |
+| Also four queries of a comparison at once | 11.0, 10.9, 11.1 |
+
+Both changes shorten the time between a comparison and its batch. Comparing the next blocks ahead would have lengthened it, and was not built.
+A repeated import of 3,000 turbines took 4.0 s twice before, and 3.6 and 4.1 s after. Conflicts in different selections may now be listed in any order.
+
+**Tests.** `TestImportKeepsAWriteThatFollowsItsComparison`, `TestImportKeepsAWriteIntoAGap`, `TestComparisonOfManySeriesOverlapsItsQueries`.

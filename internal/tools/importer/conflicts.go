@@ -9,10 +9,12 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -42,6 +44,8 @@ const (
 	maxQueryDuration = time.Minute
 	// readingsPerClockCheck is the interval at which a query's duration is checked.
 	readingsPerClockCheck = 256
+	// maxConcurrentQueries is the number of selections that a comparison reads at once.
+	maxConcurrentQueries = 4
 	// maxConflictExamples is the number of conflicts that an error lists.
 	maxConflictExamples = 5
 )
@@ -63,6 +67,8 @@ type comparedReading struct {
 // meets the values of its own run. It holds one window of readings at a time.
 type comparison struct {
 	*job
+	// mutex guards the index and all results while visitSelections runs.
+	mutex *sync.Mutex
 	// lastStored holds the last stored timestamp within the files' range of each series that has one.
 	lastStored map[uint32]int64
 	readings   []comparedReading
@@ -78,7 +84,7 @@ type comparison struct {
 }
 
 func (j *job) newComparison() *comparison {
-	return &comparison{job: j, lastStored: map[uint32]int64{}, equalCounts: make([]int64, len(j.files))}
+	return &comparison{job: j, mutex: new(sync.Mutex), lastStored: map[uint32]int64{}, equalCounts: make([]int64, len(j.files))}
 }
 
 // compareFiles compares the blocks that state does not count. The caller closes output, which is nil if the cluster has none of the readings.
@@ -118,6 +124,21 @@ func (j *job) compareFiles(ctx context.Context, state *checkpoint) (*comparison,
 	return c, err
 }
 
+// visitSelections divides the series at indexes into selections, and calls visit for several of them concurrently.
+func (c *comparison) visitSelections(ctx context.Context, indexes []uint32, visit func(context.Context, selection) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentQueries)
+	for _, selected := range c.index.buildSelections(indexes) {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return visit(ctx, selected)
+		})
+	}
+	return group.Wait()
+}
+
 // findLastStored asks for one reading per series, which is all that a first import costs.
 func (c *comparison) findLastStored(ctx context.Context) error {
 	indexes := make([]uint32, len(c.index.series))
@@ -127,7 +148,7 @@ func (c *comparison) findLastStored(ctx context.Context) error {
 	if len(indexes) == 0 {
 		return nil
 	}
-	for _, selected := range c.index.buildSelections(indexes) {
+	return c.visitSelections(ctx, indexes, func(ctx context.Context, selected selection) error {
 		times := row.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}
 		for _, index := range selected.indexes {
 			times.Min, times.Max = min(times.Min, c.index.series[index].times.Min), max(times.Max, c.index.series[index].times.Max)
@@ -136,18 +157,16 @@ func (c *comparison) findLastStored(ctx context.Context) error {
 		for _, index := range selected.indexes {
 			isSelected[index] = true
 		}
-		err := c.visitStored(ctx, c.Client.Latest, selected.selector, times, func(stored client.Reading) bool {
+		return c.visitStored(ctx, c.Client.Latest, selected.selector, times, func(stored client.Reading) bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
 			index, found := c.index.findStored(stored.Labels)
 			if timestamp := stored.Time.UnixNano(); found && isSelected[index] && timestamp >= c.index.series[index].times.Min {
 				c.lastStored[index] = timestamp
 			}
 			return true
 		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 func (c *comparison) addBlock(fileIndex int, b *reader.Block) error {
@@ -218,20 +237,24 @@ func (c *comparison) compareReadings(ctx context.Context, readings []comparedRea
 		}
 		readingsBySeries[readings[start].series] = readings[start:end]
 	}
-	for _, selected := range c.index.buildSelections(slices.Sorted(maps.Keys(readingsBySeries))) {
+	var abandoned []map[uint32][]comparedReading
+	err := c.visitSelections(ctx, slices.Sorted(maps.Keys(readingsBySeries)), func(ctx context.Context, selected selection) error {
 		selectedReadings := make(map[uint32][]comparedReading, len(selected.indexes))
 		for _, index := range selected.indexes {
 			selectedReadings[index] = readingsBySeries[index]
 		}
 		isComplete, err := c.querySelection(ctx, selected.selector, selectedReadings)
-		if err == nil && !isComplete {
-			err = c.compareByTime(ctx, slices.Concat(slices.Collect(maps.Values(selectedReadings))...))
+		if !isComplete {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			abandoned = append(abandoned, selectedReadings)
 		}
-		if err != nil {
-			return err
-		}
+		return err
+	})
+	for index := 0; index < len(abandoned) && err == nil; index++ {
+		err = c.compareByTime(ctx, slices.Concat(slices.Collect(maps.Values(abandoned[index]))...))
 	}
-	return nil
+	return err
 }
 
 // compareByTime compares readings in groups of adjacent timestamps. A few corrections that span a year thus do not read that year.
@@ -263,6 +286,8 @@ func (c *comparison) querySelection(ctx context.Context, selector string, readin
 	var recordError error
 	deadline := time.Now().Add(c.queryDuration)
 	err = c.visitStored(ctx, c.Client.Readings, selector, times, func(stored client.Reading) bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		if reflect.ValueOf(stored.Labels).Pointer() != reflect.ValueOf(labels).Pointer() { // The readings of a series share one map.
 			labels, unvisited = stored.Labels, nil
 			if index, found := c.index.findStored(labels); found {

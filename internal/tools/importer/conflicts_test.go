@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -119,5 +120,73 @@ func TestComparisonDividesASlowQuery(t *testing.T) {
 	_, fastCount := countComparedReadings(t, offsets, time.Hour)
 	if _, actual := countComparedReadings(t, offsets, -time.Second); actual < fastCount+timeSplitCount/2 {
 		t.Errorf("the comparison has made %d queries, expected at least %d more than the %d without a deadline", actual, timeSplitCount/2, fastCount)
+	}
+}
+
+// The server holds each query until a second one of its path has arrived, so serial queries fail.
+func TestComparisonOfManySeriesOverlapsItsQueries(t *testing.T) {
+	const sourceCount = 600
+	var content, answer strings.Builder
+	for source := range sourceCount {
+		fmt.Fprintf(&content, "m,turbine=t%0100d v=1 %d\n", source, firstTimestamp)
+		fmt.Fprintf(&answer, "v,m,t%0100d,%d,%d,float\n", source, firstTimestamp, source%2)
+	}
+	var mutex sync.Mutex
+	overlapsByPath := map[string]chan struct{}{}
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("X-Influxdb-Build", "sensorlog")
+		if request.FormValue("end") == "" {
+			http.NotFound(response, request)
+			return
+		}
+		if request.FormValue("format") == "compact" {
+			http.Error(response, "unknown format", http.StatusBadRequest)
+			return
+		}
+		mutex.Lock()
+		overlap, isLater := overlapsByPath[request.URL.Path]
+		if !isLater {
+			overlap = make(chan struct{}, 1)
+			overlapsByPath[request.URL.Path] = overlap
+		}
+		mutex.Unlock()
+		if isLater {
+			select {
+			case overlap <- struct{}{}:
+			default:
+			}
+		} else {
+			select {
+			case <-overlap:
+			case <-time.After(30 * time.Second):
+				t.Errorf("the first query of %s was alone, expected a concurrent one", request.URL.Path)
+			}
+		}
+		fmt.Fprint(response, "__name__,_measurement,turbine,timestamp,value,type\n", answer.String())
+	}))
+	defer server.Close()
+	connection, err := client.New(client.Config{URLs: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	config := Config{Paths: []string{writeFile(t, content.String())}, Client: connection, Timeout: time.Minute, Log: io.Discard}
+	files, err := reader.OpenFiles(t.Context(), config.Paths, &config.Options, config.Log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.CloseFiles(files)
+	j := newJob(&config, files)
+	defer j.duplicates.overwritten.discardRecords()
+	if err := j.surveyFiles(t.Context(), nil); err != nil {
+		t.Fatal(err)
+	}
+	c, err := j.compareFiles(t.Context(), newCheckpoint())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.output.close()
+	if c.equalCounts[0] != sourceCount/2 || c.conflicts.Count != sourceCount/2 {
+		t.Errorf("%d readings are equal and %d conflict, expected %d of each", c.equalCounts[0], c.conflicts.Count, sourceCount/2)
 	}
 }

@@ -95,6 +95,8 @@ func parseKey(key []byte) client.Labels {
 	return labels
 }
 
+const maxSelectorBytes = 2 * maxPatternBytes
+
 // selection is a selector that matches the series at indexes. It may also match other combinations of their label values.
 type selection struct {
 	selector string
@@ -108,7 +110,7 @@ func (s *seriesIndex) buildSelections(indexes []uint32) []selection {
 	})
 	var divide func(indexes []uint32) []selection
 	divide = func(indexes []uint32) []selection {
-		if selector := s.buildSelector(indexes); len(selector) <= 2*maxPatternBytes || len(indexes) == 1 {
+		if selector, fits := s.buildSelector(indexes); fits {
 			return []selection{{selector, indexes}}
 		}
 		return append(divide(indexes[:len(indexes)/2]), divide(indexes[len(indexes)/2:])...)
@@ -116,19 +118,31 @@ func (s *seriesIndex) buildSelections(indexes []uint32) []selection {
 	return divide(indexes)
 }
 
-func (s *seriesIndex) buildSelector(indexes []uint32) string {
-	keys := map[unique.Handle[string]]bool{}
+// buildSelector takes indexes in the order of their keys. It reports false as soon as the selector of several series exceeds maxSelectorBytes.
+func (s *seriesIndex) buildSelector(indexes []uint32) (selector string, fits bool) {
 	countsByName := map[string]map[string]int{row.FieldLabel: {}, row.MeasurementLabel: {}, row.BucketLabel: {}}
-	for _, index := range indexes {
-		keys[s.series[index].key] = true
-		countsByName[row.FieldLabel][s.series[index].field.Value()]++
+	keyCount, valueBytes := 0, 0
+	addValue := func(counts map[string]int, value string) {
+		previousLength := len(counts)
+		if counts[value]++; len(counts) > previousLength {
+			valueBytes += len(value) + len("|")
+		}
 	}
-	for key := range keys {
-		for name, value := range parseKey([]byte(key.Value())) {
-			if countsByName[name] == nil {
-				countsByName[name] = map[string]int{}
+	fieldCounts := countsByName[row.FieldLabel]
+	for position, index := range indexes {
+		series := &s.series[index]
+		addValue(fieldCounts, series.field.Value())
+		if position == 0 || series.key != s.series[indexes[position-1]].key {
+			keyCount++
+			for name, value, rest, ok := row.CutLabel([]byte(series.key.Value())); ok; name, value, rest, ok = row.CutLabel(rest) {
+				if countsByName[string(name)] == nil {
+					countsByName[string(name)] = map[string]int{}
+				}
+				addValue(countsByName[string(name)], string(value))
 			}
-			countsByName[name][value]++
+		}
+		if valueBytes > maxSelectorBytes && len(indexes) > 1 {
+			return "", false
 		}
 	}
 	var matchers []string
@@ -139,12 +153,13 @@ func (s *seriesIndex) buildSelector(indexes []uint32) string {
 			alternatives = append(alternatives, regexp.QuoteMeta(value))
 			labeledCount += countsByName[name][value]
 		}
-		if labeledCount < len(keys) { // Some source lacks the label.
+		if labeledCount < keyCount { // Some source lacks the label.
 			alternatives = append(alternatives, "")
 		}
 		matchers = append(matchers, fmt.Sprintf("%q=~%q", name, strings.Join(alternatives, "|")))
 	}
-	return formatSelector(matchers...)
+	selector = formatSelector(matchers...)
+	return selector, len(selector) <= maxSelectorBytes || len(indexes) == 1
 }
 
 // formatSelector escapes U+FFFD, which Prometheus's lexer does not accept literally.
