@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
 // writeRow applies a batch with one row of source.
@@ -45,6 +46,33 @@ func TestLatestOfSmallSourcesReadsNoSegmentAfterFlushes(t *testing.T) {
 	})
 	if readCount > 0 {
 		t.Errorf("the latest readings took %d file reads, expected none", readCount)
+	}
+}
+
+// Copies of all rows would exceed the largest entry of a cache, so each flush would build and discard them.
+func TestCopiesOfFlushedRowsEndAtTheSizeThatACacheKeeps(t *testing.T) {
+	t.Parallel()
+	const sourceCount = 2000
+	budget := memory.NewBudget(1 << 30)
+	budget.SetLimitBytes(memory.Caches, 1<<20)
+	store := newScriptedStore(t, SharedOptions{Memory: budget})
+	store.Snapshot().Release()
+	for source := range sourceCount {
+		store.writeRow(fmt.Sprint("t", source), 1, row.NamedField{Name: "state", Value: row.StringValue(fmt.Appendf(nil, "%0100d", source))})
+	}
+	requireNoError(t, store.flushAll())
+	snapshot := store.Snapshot()
+	defer snapshot.Release()
+	for source, isCopied := range map[row.SourceID]bool{0: true, sourceCount - 1: false} {
+		readCount := store.countReads(func() {
+			latest, err := snapshot.NewReader().FindLatestRow(selectAllFields(store.Catalog(), source), row.AllTime)
+			if err != nil || len(latest.Timestamps) != 1 || string(latest.Values.Value(0).Text) != fmt.Sprintf("%0100d", source) {
+				t.Fatalf("source %d has the latest row %+v and the error %v, expected its number", source, latest, err)
+			}
+		})
+		if isCopied != (readCount == 0) {
+			t.Errorf("source %d took %d file reads, expected none only if its row is copied (%v)", source, readCount, isCopied)
+		}
 	}
 }
 

@@ -182,6 +182,11 @@ func (t *table[Key, Value]) Clear() {
 // SizeBytes returns the memory of all entries.
 func (t *table[Key, Value]) SizeBytes() int64 { return t.sizeBytes.Load() }
 
+// AffordableEntryBytes returns the size up to which a new entry is worth building, given what the caches may hold now.
+func (t *table[Key, Value]) AffordableEntryBytes() int64 {
+	return t.budget.CacheCapacityBytes() / maxEntryDivisor
+}
+
 // Evict implements memory.Evictor.
 func (t *table[Key, Value]) Evict(sizeBytes, sparedSince int64) (totalBytes int64) {
 	shareBytes := sizeBytes/int64(len(t.partitions)) + 1

@@ -54,7 +54,9 @@ func (r *Reader) advanceFlushedRows(first topology.LogIndex) {
 	state := r.state
 	sourceLimit := int(state.Catalog.Mark().Sources)
 	isIntact := state.Version.CanWriteRollups() // Otherwise a repair may still add later readings to the segments.
-	if state.Memtables[0].Table.First != first || len(state.Memtables) < 2 || r.hasMemtableTombstones() ||
+	// Further sources get no copy. The remaining quarter is for the spare capacity of data.
+	dataLimitBytes := int(min(r.cache.flushed.AffordableEntryBytes()-int64(indexBytes*sourceLimit), maxFlushedBytes)) / 4 * 3
+	if dataLimitBytes <= 0 || state.Memtables[0].Table.First != first || len(state.Memtables) < 2 || r.hasMemtableTombstones() ||
 		!isIntact || sourceLimit > maxIDsPerSource*state.Catalog.SourceCount() {
 		r.cache.flushed.Delete(struct{}{})
 		return
@@ -62,7 +64,7 @@ func (r *Reader) advanceFlushedRows(first topology.LogIndex) {
 	view, previous := &state.Memtables[0], r.loadFlushedRows()
 	next := &flushedRows{nextIndex: state.Memtables[1].Table.First, ends: make([]uint32, sourceLimit)}
 	if previous != nil {
-		next.data = make([]byte, 0, len(previous.data)+len(previous.data)/32)
+		next.data = make([]byte, 0, min(len(previous.data)+len(previous.data)/32, dataLimitBytes))
 	}
 	for index := range next.ends {
 		source := row.SourceID(index)
@@ -73,7 +75,7 @@ func (r *Reader) advanceFlushedRows(first topology.LogIndex) {
 				encoded = nil
 			}
 		}
-		if len(encoded) <= maxFlushedRowBytes && len(next.data) < maxFlushedBytes {
+		if len(encoded) <= maxFlushedRowBytes && len(next.data)+len(encoded) <= dataLimitBytes {
 			next.data = append(next.data, encoded...)
 		}
 		next.ends[index] = uint32(len(next.data))
