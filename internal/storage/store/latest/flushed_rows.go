@@ -10,6 +10,8 @@ const (
 	maxFlushedRowBytes = 128
 	// maxFlushedBytes keeps the offsets of flushedRows within 32 bits.
 	maxFlushedBytes = 1 << 30
+	// flushedEntryDivisor is the ratio of the largest cache entry to flushedRows, which each flush of each shard allocates anew.
+	flushedEntryDivisor = 4
 	// maxIDsPerSource is the ratio of assigned source IDs to stored sources above which an array by ID is too sparse.
 	maxIDsPerSource = 4
 )
@@ -55,7 +57,7 @@ func (r *Reader) advanceFlushedRows(first topology.LogIndex) {
 	sourceLimit := int(state.Catalog.Mark().Sources)
 	isIntact := state.Version.CanWriteRollups() // Otherwise a repair may still add later readings to the segments.
 	// Further sources get no copy. The remaining quarter is for the spare capacity of data.
-	dataLimitBytes := int(min(r.cache.flushed.AffordableEntryBytes()-int64(indexBytes*sourceLimit), maxFlushedBytes)) / 4 * 3
+	dataLimitBytes := int(min(r.cache.flushed.AffordableEntryBytes()/flushedEntryDivisor-int64(indexBytes*sourceLimit), maxFlushedBytes)) / 4 * 3
 	if dataLimitBytes <= 0 || state.Memtables[0].Table.First != first || len(state.Memtables) < 2 || r.hasMemtableTombstones() ||
 		!isIntact || sourceLimit > maxIDsPerSource*state.Catalog.SourceCount() {
 		r.cache.flushed.Delete(struct{}{})
