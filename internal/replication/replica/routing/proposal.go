@@ -7,6 +7,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 const (
@@ -41,6 +42,12 @@ type proposal struct {
 	retryTick uint64
 	// isInFlight means that the last attempt has no answer; isUncertain that an earlier one may have been appended.
 	isInFlight, isUncertain, isDone bool
+}
+
+// isLookup reports whether no leader ever appends the command, so that an attempt without an answer leaves nothing uncertain.
+func (p *proposal) isLookup() bool {
+	header, _, err := row.ParseBatch(p.part.Command)
+	return err == nil && header.IsLookup
 }
 
 // Cancel gives each waiting part of write the outcome Rejected or Unknown.
@@ -111,7 +118,7 @@ func (r *Router) endAttempt(p *proposal, delayTicks uint64) {
 func (r *Router) sendAttempt(p *proposal) {
 	route := p.route
 	shard := p.part.Shard
-	p.isUncertain = p.isUncertain || p.isInFlight
+	p.isUncertain = (p.isUncertain || p.isInFlight) && !p.isLookup()
 	if p.isUncertain {
 		r.resendCount++
 		if !consensus.AreOfOneHistory(route.Term, p.term) { // A forced recovery reuses indexes.
@@ -231,7 +238,9 @@ func (r *Router) handleRefusal(p *proposal, result *frame.Result) {
 // refuse ends p with outcome, or with Unknown if one of its attempts may still take effect.
 func (r *Router) refuse(p *proposal, outcome frame.Outcome, reason string) {
 	if p.isInFlight || p.isUncertain {
-		outcome = frame.Unknown
+		if !p.isLookup() {
+			outcome = frame.Unknown
+		}
 	}
 	r.finish(p, outcome, reason)
 }
