@@ -247,6 +247,7 @@ func (c *connection) serveRequest(parsed *http.Request) (isReusable bool) {
 	if parsed.ContentLength == 0 {
 		running.body.markComplete()
 	}
+	c.usage.beginRequest()
 	request := parsed.WithContext(ctx)
 	request.RemoteAddr = c.remoteAddress
 	request.TLS = c.tlsState
@@ -305,6 +306,7 @@ func (b *requestBody) markComplete() {
 
 func (b *requestBody) endRequest() {
 	b.usage.waitStart.Store(time.Now().UnixNano())
+	b.usage.pauseStart.Store(0)
 	if b.isComplete.Swap(true) {
 		b.usage.busyCount.Add(-1)
 	}
@@ -312,9 +314,12 @@ func (b *requestBody) endRequest() {
 
 func (b *requestBody) Read(dst []byte) (count int, err error) {
 	if b.err == nil {
+		b.usage.endPause()
 		count, b.err = b.reader.Read(dst)
 		if b.err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated body.
 			b.markComplete()
+		} else if b.err == nil && !b.isComplete.Load() {
+			b.usage.pauseStart.Store(time.Now().UnixNano())
 		}
 	}
 	return count, b.err

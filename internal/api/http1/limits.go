@@ -31,6 +31,9 @@ const (
 	// minEvictedWait spares the connections of clients that send at once. One with more than largeHeaderBytes is not spared.
 	minEvictedWait   = time.Second
 	largeHeaderBytes = 256 << 10
+	// maxReadPause limits how long a handler that does not read its body protects the connection. It exceeds the timeout of a write.
+	// The limit is for net/http, which waits for an unread body when the handler flushes its response.
+	maxReadPause = 10 * time.Second
 	// A client that accepts nothing of a response is disconnected after writeStallTimeout, and may be evicted after minEvictedStall.
 	writeStallTimeout = time.Minute
 	minEvictedStall   = 2 * time.Second
@@ -52,8 +55,10 @@ type usage struct {
 	headerBytes int64 // The part of memory that the current request's header takes.
 	isReleased  bool
 
-	// waitStart is when the connection began to wait for its next request, in Unix nanoseconds.
+	// waitStart is when the connection began to wait for its next request or for a body, in Unix nanoseconds. Pauses advance it.
 	waitStart atomic.Int64
+	// pauseStart is when the handler last stopped reading its unfinished body, as a queued write does. Otherwise it is zero.
+	pauseStart atomic.Int64
 	// busyCount is the number of requests that have arrived completely and have no answer yet.
 	busyCount atomic.Int64
 	// isInHandler means that net/http reads a body, not a header.
@@ -62,6 +67,21 @@ type usage struct {
 	isAnswering atomic.Bool
 	// isHeaderTimedOut means that a read has timed out since net/http began to wait for the request, and before any handler.
 	isHeaderTimedOut atomic.Bool
+}
+
+// beginRequest precedes a handler.
+func (u *usage) beginRequest() {
+	now := time.Now().UnixNano()
+	u.pauseStart.Store(now)
+	u.waitStart.Store(now)
+}
+
+// endPause precedes a read of the body. The pause does not count as a wait for the client.
+func (u *usage) endPause() {
+	if start := u.pauseStart.Load(); start != 0 {
+		u.waitStart.Add(time.Now().UnixNano() - start)
+		u.pauseStart.Store(0)
+	}
 }
 
 func (u *usage) grow(sizeBytes int64, isHeader bool) error {
@@ -133,9 +153,12 @@ func (s *Server) evictConnections() {
 	}
 	var candidates []candidate
 	for _, current := range s.listConnections(true) {
+		isPaused := now.Sub(time.Unix(0, current.usage.pauseStart.Load())) < maxReadPause
 		wait := now.Sub(time.Unix(0, current.usage.waitStart.Load()))
 		sizeBytes := current.usage.readSizeBytes()
-		if current.usage.busyCount.Load() == 0 && (wait >= minEvictedWait || sizeBytes > s.connectionBytes+largeHeaderBytes) {
+		// With unread input the connection waits for a thread, not for its client.
+		if current.usage.busyCount.Load() == 0 &&
+			(sizeBytes > s.connectionBytes+largeHeaderBytes || wait >= minEvictedWait && !isPaused && !current.findTCPSocket().HasUnreadInput()) {
 			candidates = append(candidates, candidate{current, float64(sizeBytes) * max(wait, minEvictedWait).Seconds()})
 		} else if stall := current.findTCPSocket().MeasureWriteStall(now); stall >= minEvictedStall {
 			candidates = append(candidates, candidate{current, -1 / stall.Seconds()}) // These go last.
@@ -144,7 +167,7 @@ func (s *Server) evictConnections() {
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.cost, a.cost) })
 	for _, victim := range candidates {
 		victim.usage.release()
-		go victim.socket.Close() // Over TLS it can block.
+		victim.findTCPSocket().Close() // Closing TLS can block, and until another goroutine runs a request may arrive.
 		if s.budget.UsedBytes(memory.Connections) <= targetBytes {
 			return
 		}
@@ -157,6 +180,7 @@ type tcpSocket interface {
 	net.Conn
 	MeasureWriteStall(now time.Time) time.Duration
 	IsClosedByPeer() bool
+	HasUnreadInput() bool
 }
 
 func (c *connection) findTCPSocket() tcpSocket {
@@ -231,6 +255,7 @@ func (s *Server) trackHandovers(standard *http.Server) {
 		if request.ContentLength == 0 {
 			body.markComplete()
 		}
+		owner.usage.beginRequest()
 		owner.usage.isInHandler.Store(true)
 		owner.usage.isAnswering.Store(true)
 		defer func() {

@@ -3,9 +3,11 @@ package http1
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -142,5 +144,68 @@ func TestRequestHasTheLocalAddressOfItsConnection(t *testing.T) {
 	socket := sendText(t, listener, plainRequest)
 	if actual, _ := (<-addresses).(net.Addr); actual == nil || actual.String() != socket.RemoteAddr().String() {
 		t.Errorf("the local address is %v, expected %v", actual, socket.RemoteAddr())
+	}
+}
+
+func TestQueuedRequestsWithUnreadBodiesAreNotEvicted(t *testing.T) {
+	const header = "\r\nHost: h\r\nContent-Length: 4\r\n\r\n"
+	entered, unblock := make(chan struct{}), make(chan struct{})
+	listener, _ := startLimitedServer(t, 3*plainConnectionBytes, func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			_, _ = request.Body.Read(make([]byte, 1))
+			entered <- struct{}{}
+			<-unblock
+			_, _ = io.Copy(io.Discard, request.Body)
+		}
+	})
+	var queued []net.Conn
+	for _, text := range []string{"POST / HTTP/1.1" + header + "body", "POST / HTTP/1.0" + header + "body", "POST / HTTP/1.1" + header + "bo"} {
+		queued = append(queued, sendText(t, listener, text))
+		<-entered
+	}
+	isNewClientServed := func() bool {
+		socket := sendText(t, listener, plainRequest)
+		defer socket.Close()
+		return readStatus(socket) == http.StatusOK
+	}
+	time.Sleep(minEvictedWait)
+	if isNewClientServed() {
+		t.Error("a new connection has replaced that of a queued request")
+	}
+	close(unblock)
+	for index, socket := range queued[:2] {
+		if status := readStatus(socket); status != http.StatusOK {
+			t.Errorf("request %d got the status %d", index, status)
+		}
+	}
+	waitUntil(t, "the client with the unfinished body is evicted", func() bool {
+		sendText(t, listener, "") // It fills the limit again.
+		_ = queued[2].SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+		_, err := queued[2].Read(make([]byte, 1))
+		return !errors.Is(err, os.ErrDeadlineExceeded)
+	})
+}
+
+func TestConnectionWhoseRequestIsNotReadYetIsNotEvicted(t *testing.T) {
+	budget := memory.NewBudget(0)
+	budget.SetLimitBytes(memory.Connections, plainConnectionBytes)
+	listener := listen(t)
+	server := NewServer(listener, newStandardServer(serveTestRoutes), budget)
+	defer listener.Close()
+	sendText(t, listener, plainRequest)
+	socket, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	waiting := newConnection(server, socket) // Its goroutine has not been scheduled.
+	waiting.usage.waitStart.Store(0)
+	if err := waiting.charge(plainConnectionBytes, false); err != nil {
+		t.Fatal(err)
+	}
+	server.connections[waiting] = struct{}{}
+	waitUntil(t, "the request has arrived", waiting.findTCPSocket().HasUnreadInput)
+	if server.evictConnections(); waiting.usage.readSizeBytes() == 0 {
+		t.Error("the connection was evicted")
 	}
 }

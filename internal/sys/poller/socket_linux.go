@@ -272,8 +272,14 @@ func (s *Socket) MeasureWriteStall(now time.Time) time.Duration {
 }
 
 // IsClosedByPeer reports whether the kernel has received the end of the input or a reset, even behind unread data.
-func (s *Socket) IsClosedByPeer() bool {
-	events := []unix.PollFd{{Events: unix.POLLRDHUP}}
+func (s *Socket) IsClosedByPeer() bool { return s.hasEvent(unix.POLLRDHUP) }
+
+// HasUnreadInput reports whether a read would return at once.
+func (s *Socket) HasUnreadInput() bool { return s.hasEvent(unix.POLLIN) }
+
+// hasEvent also reports true for a socket that has failed or is closed.
+func (s *Socket) hasEvent(event int16) bool {
+	events := []unix.PollFd{{Events: event}}
 	err := s.Control(func(descriptor int) error {
 		events[0].Fd = int32(descriptor)
 		_, err := unix.Poll(events, 0) // It returns EINTR only if there is no event.
