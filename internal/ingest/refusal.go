@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxRefusalDelay is the time from the arrival of a write to a held refusal.
-	maxRefusalDelay = 3500 * time.Millisecond
+	// holdStep is the interval at which a held refusal measures the scheduling delay.
+	holdStep = 500 * time.Millisecond
 	// backlogQueueDelay is the estimated delay up to which writes join a long queue. It exceeds maxQueueDelay,
 	// because each pause of the commits inflates the estimate, and the refusals would then empty the queue.
 	backlogQueueDelay = 2 * maxQueueDelay
@@ -61,18 +61,32 @@ func (r *requestState) recordRetryEvidence() {
 func (f *flowControl) paceRefusal(start time.Time) (isCongested bool) {
 	isHeld := f.refusals.recordRefusal(f.window.IsShedding(admission.LiveWrite))
 	if f.writeWindow.isCongested() {
-		time.Sleep(maxRefusalDelay - time.Since(start))
+		f.holdRefusal(start, nil)
 		return true
 	}
 	if isHeld {
 		f.waitingRefusalCount.Add(1)
 		defer f.waitingRefusalCount.Add(-1)
-		select {
-		case <-f.refusalRelease:
-		case <-time.After(maxRefusalDelay - time.Since(start)):
-		}
+		f.holdRefusal(start, f.refusalRelease)
 	}
 	return false
+}
+
+// holdRefusal waits until the refusal of a write that arrived at start is due, or for a value from release.
+func (f *flowControl) holdRefusal(start time.Time, release <-chan struct{}) {
+	for schedulingDelay := time.Duration(0); ; {
+		step := min(holdStep, f.refusals.recordSchedulingDelay(schedulingDelay)-time.Since(start))
+		if step <= 0 {
+			return
+		}
+		due := time.Now().Add(step)
+		select {
+		case <-release:
+			return
+		case <-time.After(step):
+			schedulingDelay = time.Since(due)
+		}
+	}
 }
 
 // smallWriteDivisor is the ratio of the mean admitted body to the largest one that is never shed.

@@ -14,6 +14,10 @@ const (
 	refusalBurstPerCore = 256
 	// overloadEndDelay is the time without a refusal that ends an overload. It exceeds the time until a held refusal is retried.
 	overloadEndDelay = 5 * time.Second
+	// maxRefusalDelay is the time from the arrival of a write to a held refusal, with its waits for a thread.
+	maxRefusalDelay = 3500 * time.Millisecond
+	// schedulingWaitCount is the number of those waits outside the hold: to read the header, to end the hold, and to discard the body.
+	schedulingWaitCount = 3
 )
 
 // refusalPolicy decides whether a refusal is quick or held. It is safe for concurrent use.
@@ -24,6 +28,9 @@ type refusalPolicy struct {
 	permitCount int
 	// retryTime is that of the last evidence of clients that retry, and overloadTime that of the last refusal by the write window.
 	retryTime, overloadTime time.Time
+	// schedulingDelay is the longest one of a held refusal within overloadEndDelay, measured at schedulingDelayTime.
+	schedulingDelay     time.Duration
+	schedulingDelayTime time.Time
 }
 
 func newRefusalPolicy(coreCount int) *refusalPolicy {
@@ -73,4 +80,15 @@ func (p *refusalPolicy) recordRefusal(isWindowShedding bool) (isHeld bool) {
 		p.retryTime = now
 	}
 	return isHeld
+}
+
+// recordSchedulingDelay notes by how much a sleep has overrun. It returns for how long after the start of its request a refusal is held.
+// With thousands of runnable goroutines the delay exceeds a second, and no clock of the request shows the part before its start.
+func (p *refusalPolicy) recordSchedulingDelay(delay time.Duration) (holdDuration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now := time.Now(); delay >= p.schedulingDelay || now.Sub(p.schedulingDelayTime) >= overloadEndDelay {
+		p.schedulingDelay, p.schedulingDelayTime = delay, now
+	}
+	return max(maxQueueDelay, maxRefusalDelay-schedulingWaitCount*p.schedulingDelay)
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
 )
 
 // offerRetriedLoad runs clientCount clients for duration. Each sends its next request or its retry after about 10 ms.
@@ -98,4 +100,27 @@ func TestHeldRefusalCountsTheTokenCheck(t *testing.T) {
 			t.Errorf("the error is %v after %v, expected a refusal after %v", err, elapsed, maxRefusalDelay)
 		}
 	})
+}
+
+func TestHeldRefusalLeavesTimeForTheSchedulingDelay(t *testing.T) {
+	for _, schedulingDelay := range []time.Duration{500 * time.Millisecond, 10 * time.Second} {
+		runModel(t, 0, func(t *testing.T, writer *Writer, _ *queueEngine) {
+			measureHold := func() time.Duration {
+				writer.flow.refusals.recordRetryEvidence()
+				writer.flow.window.StartShedding(admission.LiveWrite)
+				start := time.Now()
+				writer.flow.paceRefusal(start)
+				return time.Since(start)
+			}
+			time.AfterFunc(time.Second, func() { writer.flow.refusals.recordSchedulingDelay(schedulingDelay) })
+			maxHold := max(maxQueueDelay, maxRefusalDelay-2*schedulingDelay)
+			if hold := measureHold(); hold < maxQueueDelay || hold > maxHold {
+				t.Errorf("with a scheduling delay of %v the refusal was held for %v, expected %v to %v", schedulingDelay, hold, maxQueueDelay, maxHold)
+			}
+			time.Sleep(overloadEndDelay)
+			if hold := measureHold(); hold != maxRefusalDelay {
+				t.Errorf("after a scheduling delay of %v has ended, the refusal was held for %v, expected %v", schedulingDelay, hold, maxRefusalDelay)
+			}
+		})
+	}
 }
