@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -237,5 +238,33 @@ func (e *interruptedEngine) Write(parts []replica.Part, deadline time.Time, isBa
 			e.beforeAppend()
 		}
 		e.Engine.Write(parts[index:index+1], deadline, isBackfill)
+	}
+}
+
+// holdCountingEngine counts the calls of Write that a busy node would hold for the batch delay.
+type holdCountingEngine struct {
+	*ingesttest.Engine
+	heldCount int
+}
+
+func (e *holdCountingEngine) Write(parts []replica.Part, deadline time.Time, isBackfill bool) {
+	if row.IsBatch(parts[0].Command) && !parts[0].SkipsBatchDelay {
+		e.heldCount++
+	}
+	e.Engine.Write(parts, deadline, isBackfill)
+}
+
+func TestWriteIsHeldForOneBatchDelay(t *testing.T) {
+	engine := &holdCountingEngine{Engine: &ingesttest.Engine{}}
+	writer := newTestWriter(engine)
+	for _, refusesPartialWrite := range []bool{true, false} {
+		for _, id := range []string{"", fmt.Sprint(refusesPartialWrite)} {
+			engine.heldCount = 0
+			request := newRequestWithID(id, formatTurbineLines(20, 1, 5))
+			request.RefusesPartialWrite = refusesPartialWrite
+			if requireWritten(t, writer, request); engine.heldCount != 1 {
+				t.Errorf("with RefusesPartialWrite = %v and the ID %q, %d calls were held, expected 1", refusesPartialWrite, id, engine.heldCount)
+			}
+		}
 	}
 }

@@ -43,6 +43,8 @@ type requestState struct {
 	compressedBody []byte
 	// refusesPartialWrite is Request.RefusesPartialWrite.
 	refusesPartialWrite bool
+	// hasWaitedForBatch means that sendBatches has sent a write of the request that the batch delay applies to.
+	hasWaitedForBatch bool
 	// hasMalformedLines means that the parser has rejected lines.
 	hasMalformedLines bool
 	// fragmentCount is the number of rows that may share their source and timestamp with others.

@@ -131,6 +131,11 @@ func (r *requestState) writeParts(parts []replica.Part) {
 
 // sendBatches gives each of parts, which are batch commands of the request, its outcome.
 func (r *requestState) sendBatches(parts []replica.Part) {
+	if r.refusesPartialWrite && len(parts) > 0 { // Of its several rounds only the first append is held. A lookup needs no sync.
+		header, _, _ := row.ParseBatch(parts[0].Command)
+		parts[0].SkipsBatchDelay = header.IsLookup || r.hasWaitedForBatch
+		r.hasWaitedForBatch = r.hasWaitedForBatch || !header.IsLookup
+	}
 	for index := 0; r.hasSharedKey && index < len(parts); index++ {
 		header, _, _ := row.ParseBatch(parts[index].Command)
 		// Destination.DeriveBatchKey has combined a salt with both halves of r.key by XOR.

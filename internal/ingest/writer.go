@@ -254,6 +254,7 @@ func (r *requestState) beginRequest(request *Request) error {
 	r.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
 	r.hasID = request.BatchID != ""
 	r.refusesPartialWrite = request.RefusesPartialWrite
+	r.hasWaitedForBatch = false
 	isFormat7 := r.writer.config.Format.Allows(topology.Format7)
 	r.listsExpiredRows = r.hasID && isFormat7
 	r.hasSharedKey = r.hasID && isFormat7 && r.scope != nil

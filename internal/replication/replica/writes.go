@@ -12,6 +12,10 @@ import (
 
 // AddWrite holds write until EmitOutputs releases it with its batch. batching.Scheduler defines now.
 func (h *Host) AddWrite(write *Write, now time.Duration) {
+	if len(write.Parts) > 0 && write.Parts[0].SkipsBatchDelay && h.scheduler.HoldsNewWrites(now) {
+		h.router.Send(write)
+		return
+	}
 	h.router.Hold(write)
 	if len(write.Parts) > 0 {
 		h.recordLoad(write.Parts[0].Command)

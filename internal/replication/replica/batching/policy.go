@@ -63,11 +63,15 @@ func (p *holdPolicy) startTrial() {
 	p.lastRelease = 0
 }
 
+func (p *holdPolicy) isActive(now time.Duration) bool {
+	return p.load.isBusy && now >= p.suspendedUntil
+}
+
 // recordArrival reports whether a write that arrives now is held.
 func (p *holdPolicy) recordArrival(now time.Duration) bool {
 	p.updateLoad(now)
 	p.arrivalCount++
-	if !p.load.isBusy || now < p.suspendedUntil {
+	if !p.isActive(now) {
 		return false
 	}
 	if (now-p.lastRelease)%p.period >= p.period*3/4 {

@@ -120,6 +120,9 @@ func (s *Scheduler) IsHolding(now time.Duration) bool {
 	return p.load.isBusy && p.heldPeriodCount >= minTrialPeriods && now < p.lastRelease+loadPeriods*p.period
 }
 
+// HoldsNewWrites reports whether a write that arrives now waits for a multiple of the batch delay, also on trial.
+func (s *Scheduler) HoldsNewWrites(now time.Duration) bool { return s.policy.isActive(now) }
+
 // LastAlignedRelease returns when the last aligned batch left, which a peer whose clock is ahead may have caused.
 // A node that polls its clients must do so in the last quarter of each batch delay from then on, or it stops holding.
 func (s *Scheduler) LastAlignedRelease() time.Duration { return s.policy.lastRelease }

@@ -24,6 +24,8 @@ type Part struct {
 	SchemaChecksum row.SchemaChecksum
 	// Scope, if not empty, is the scope.Scope.Key against which the leader checks Command.
 	Scope string
+	// SkipsBatchDelay, in the first part, exempts a write from the batch delay. A request with several writes in sequence thus waits for it once.
+	SkipsBatchDelay bool
 
 	Outcome frame.Outcome
 	Reason  string
@@ -185,12 +187,23 @@ func (r *Router) Hold(write *Write) {
 // Release sends the parts of the held writes.
 func (r *Router) Release() {
 	for _, write := range r.held {
-		write.isHeld = false
-		write.startTick = r.now
-		r.dispatchWrite(write)
+		r.releaseWrite(write)
 	}
 	clear(r.held)
 	r.held = r.held[:0]
+}
+
+// Send is Hold and Release for one write with at least one part. The others stay held.
+func (r *Router) Send(write *Write) {
+	r.Hold(write)
+	r.held = slices.Delete(r.held, len(r.held)-1, len(r.held))
+	r.releaseWrite(write)
+}
+
+func (r *Router) releaseWrite(write *Write) {
+	write.isHeld = false
+	write.startTick = r.now
+	r.dispatchWrite(write)
 }
 
 func (r *Router) recordDeadline(deadline time.Duration) {
