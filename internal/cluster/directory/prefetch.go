@@ -68,7 +68,7 @@ func (r *Router) storePrefetch(page *prefetch) {
 
 // logKeyLocked records that the cache has a new answer for name. The arguments are those of keyLog.addKey.
 func (r *Router) logKeyLocked(name sharding.NameHash, route sharding.Route) {
-	if count := r.keyLog.countKeys(); count == 0 || count >= r.computeCacheLimit() {
+	if count := r.keyLog.countKeys(); count == 0 || count >= r.computeCacheLimitLocked() {
 		r.keyLog = keyLog{id: uint64(r.config.Environment.Now().UnixNano()) + uint64(r.config.Node)}
 	}
 	r.keyLog.addKey(name, route)
@@ -78,5 +78,5 @@ func (r *Router) logKeyLocked(name sharding.NameHash, route sharding.Route) {
 func (r *Router) hasRoomForPrefetch() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return len(r.routes) < r.computeCacheLimit()/2
+	return len(r.routes) < r.computeCacheLimitLocked()/2
 }

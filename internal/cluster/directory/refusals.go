@@ -106,7 +106,7 @@ func (r *Router) RetainTurbines(turbines TurbineRoutes, deadline time.Time) erro
 	err := r.writeParts(parts, deadline)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.retained == nil || len(r.retained) >= r.computeCacheLimit() {
+	if r.retained == nil || len(r.retained) >= r.computeCacheLimitLocked() {
 		r.retained = TurbineRoutes{}
 	}
 	for index, target := range targets {

@@ -15,15 +15,19 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
-// The bounds of computeCacheLimit.
+// The bounds of computeCacheLimitLocked.
 const (
 	minCachedKeys = 1 << 17
 	maxCachedKeys = 1 << 20
 )
 
-// computeCacheLimit returns the number of routes, and of lists, at which the cache starts anew.
-// The routes then take a tenth of the node's memory.
-func (r *Router) computeCacheLimit() int {
+// computeCacheLimitLocked returns the number of routes, and of lists, at which the cache starts anew.
+// The routes then take a tenth of the node's memory, except while the directory is down. The cache is then the only source of
+// routes, and must hold a whole scan, which stores up to three keys per turbine. The shards' catalogs bound its growth.
+func (r *Router) computeCacheLimitLocked() int {
+	if !r.outage.startTime.IsZero() {
+		return maxCachedKeys
+	}
 	return int(min(max(r.config.Memory.LimitBytes(memory.Routes)/routeBytes*2, minCachedKeys), maxCachedKeys))
 }
 
@@ -291,7 +295,7 @@ func (r *Router) callLeader(request []byte, refresh bool, deadline time.Time) ([
 
 // storeRouteLocked also caches the turbine alone, which is what reads ask for. The caller calls chargeCacheLocked.
 func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
-	if len(r.routes) >= r.computeCacheLimit() {
+	if len(r.routes) >= r.computeCacheLimitLocked() {
 		r.routes, r.keyLog = map[sharding.Key]sharding.Route{}, keyLog{}
 	}
 	r.ObserveEpoch(route.Shard, route.Epoch)
@@ -319,7 +323,7 @@ func (r *Router) chargeCacheLocked() {
 }
 
 func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
-	if len(r.lists) >= r.computeCacheLimit() {
+	if len(r.lists) >= r.computeCacheLimitLocked() {
 		r.lists = map[sharding.NameHash]cachedList{}
 	}
 	defer r.chargeCacheLocked()
