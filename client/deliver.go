@@ -90,6 +90,8 @@ type part struct {
 	sent           binarywrite.Part
 	// needsNames means that no further attempt uses cached IDs.
 	needsNames bool
+	// hasResult means that a node has received the rows of the last attempt, whatever their outcome.
+	hasResult bool
 
 	// isStale means that the destination may have changed.
 	isFinished, isStale bool
@@ -211,14 +213,6 @@ func waitBeforeRetry(ctx context.Context, failureCount int) bool {
 
 // runAttempt sends each unfinished part once.
 func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
-	// The wait precedes the choice of the node and the encoding, which use what earlier attempts have learned.
-	admitted, err := d.client.uploads.admitUpload(d.client.ctx, len(d.rows))
-	if err != nil {
-		return false, err
-	}
-	defer func() { // A later attempt or a successor may send only some of d.rows.
-		d.client.uploads.releaseUpload(admitted, err == nil && attempt == 0 && d.predecessor == nil && !d.changesShards, time.Now())
-	}()
 	d.client.cluster.renewSelection()
 	current, err := d.client.cluster.openSession(d.client.ctx)
 	if err != nil {
@@ -237,18 +231,30 @@ func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
 		return false, err
 	}
 	var pending []*part
+	sizeBytes := 0
 	for _, p := range d.parts {
 		if !p.isFinished {
-			d.session.encodePart(p)
-			p.err = nil
 			pending = append(pending, p)
+			for index := range p.rows {
+				sizeBytes += len(p.rows[index].Row)
+			}
 		}
+	}
+	// The wait precedes the choice of the node and the encoding, which use what earlier attempts have learned.
+	admitted, err := d.client.uploads.admitUpload(d.client.ctx, sizeBytes)
+	if err != nil {
+		return false, err
+	}
+	for _, p := range pending {
+		d.session.encodePart(p)
+		p.err, p.hasResult = nil, false
 	}
 	var requests sync.WaitGroup
 	for target, parts := range d.client.cluster.routeParts(pending, attempt > 1) {
 		requests.Go(func() { d.sendParts(target, parts) })
 	}
 	requests.Wait()
+	d.client.uploads.releaseUpload(admitted, !slices.ContainsFunc(pending, func(p *part) bool { return !p.hasResult }), time.Now())
 	isFinished = true
 	for _, p := range pending {
 		if !p.isFinished {
@@ -290,7 +296,7 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 		return
 	}
 	for index, p := range parts {
-		p.err = err
+		p.err, p.hasResult = err, err == nil
 		if err != nil {
 			continue
 		}

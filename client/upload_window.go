@@ -17,26 +17,28 @@ const (
 )
 
 // uploadWindow limits the bytes of concurrent attempts, so that they finish in turn on a slow link instead of timing out together.
-// It admits them in the order of their arrival, and one of any size if no other runs.
+// It admits an attempt once the earlier ones, each counted with at most this attempt's size, leave room in the window.
+// On a shared link they send no more than that before it finishes, and one that waits for its answer sends nothing.
+// Later attempts do not count, so they cannot starve it.
 type uploadWindow struct {
 	policy pacing.Policy
 	// idleTimeout is how long after the last attempt a measurement stays valid.
 	idleTimeout time.Duration
-	// admission is held by the first waiting attempt, which released wakes.
-	admission, released chan struct{}
 
 	mutex   sync.Mutex
-	running []*upload // Oldest first.
+	uploads []*upload // Running or waiting, in the order of arrival.
 	// deliveredBytes is the total of all measured attempts.
-	windowBytes, runningBytes, deliveredBytes int64
-	releasedAt                                time.Time
+	windowBytes, deliveredBytes int64
+	releasedAt                  time.Time
 	// isSlow means that the last attempt above policy.MinBytes has taken over policy.TargetDuration.
 	isSlow bool
 }
 
-// upload is an admitted attempt.
+// upload is an attempt that runs or waits.
 type upload struct {
 	sizeBytes int64
+	// admitted is closed at startedAt, which is zero until then.
+	admitted  chan struct{}
 	startedAt time.Time
 	// At startedAt, the window had this deliveredBytes, and its oldest attempt had run since oldestStartedAt.
 	deliveredBytes  int64
@@ -47,48 +49,58 @@ func newUploadWindow(requestTimeout time.Duration) *uploadWindow {
 	target := min(requestTimeout/4, maxWindowDuration)
 	return &uploadWindow{
 		policy:      pacing.Policy{MinBytes: int64(slowLinkBytesPerSecond * target.Seconds()), TargetDuration: target},
-		idleTimeout: 4 * target, admission: make(chan struct{}, 1), released: make(chan struct{}, 1),
+		idleTimeout: 4 * target,
 	}
 }
 
 // admitUpload waits for room. Unless it fails, the caller must call releaseUpload.
 func (w *uploadWindow) admitUpload(ctx context.Context, sizeBytes int) (*upload, error) {
-	w.admission <- struct{}{} // Its holder has the same ctx.
-	defer func() { <-w.admission }()
-	for {
-		if admitted := w.tryAdmitUpload(int64(sizeBytes), time.Now()); admitted != nil {
-			return admitted, nil
+	waiting := &upload{sizeBytes: int64(sizeBytes), admitted: make(chan struct{})}
+	w.mutex.Lock()
+	w.uploads = append(w.uploads, waiting)
+	w.admitWaitingLocked(time.Now())
+	w.mutex.Unlock()
+	select {
+	case <-waiting.admitted:
+		return waiting, nil
+	case <-ctx.Done(): // All attempts have the same ctx, so the window is not used again.
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (w *uploadWindow) admitWaitingLocked(now time.Time) {
+	if now.Sub(w.releasedAt) > w.idleTimeout {
+		w.windowBytes = w.policy.MinBytes
+	}
+	oldestStartedAt := now
+	for _, other := range w.uploads {
+		if !other.startedAt.IsZero() && other.startedAt.Before(oldestStartedAt) {
+			oldestStartedAt = other.startedAt
 		}
-		select {
-		case <-w.released:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+	}
+	for index, waiting := range w.uploads {
+		if waiting.startedAt.IsZero() && w.hasRoomLocked(w.uploads[:index], waiting.sizeBytes) {
+			waiting.startedAt, waiting.oldestStartedAt, waiting.deliveredBytes = now, oldestStartedAt, w.deliveredBytes
+			close(waiting.admitted)
 		}
 	}
 }
 
-func (w *uploadWindow) tryAdmitUpload(sizeBytes int64, now time.Time) *upload {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if now.Sub(w.releasedAt) > w.idleTimeout {
-		w.windowBytes = w.policy.MinBytes
+func (w *uploadWindow) hasRoomLocked(earlier []*upload, sizeBytes int64) bool {
+	freeBytes := w.windowBytes
+	for _, other := range earlier {
+		if freeBytes -= min(other.sizeBytes, sizeBytes); freeBytes <= 0 {
+			return false
+		}
 	}
-	if len(w.running) > 0 && w.runningBytes+sizeBytes > w.windowBytes {
-		return nil
-	}
-	admitted := &upload{sizeBytes: sizeBytes, startedAt: now, deliveredBytes: w.deliveredBytes}
-	w.running = append(w.running, admitted)
-	w.runningBytes += sizeBytes
-	admitted.oldestStartedAt = w.running[0].startedAt
-	return admitted
+	return true
 }
 
 // releaseUpload ends an attempt. isDelivered means that all of its bytes have crossed the link.
 func (w *uploadWindow) releaseUpload(ended *upload, isDelivered bool, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.running = slices.DeleteFunc(w.running, func(other *upload) bool { return other == ended })
-	w.runningBytes -= ended.sizeBytes
+	w.uploads = slices.DeleteFunc(w.uploads, func(other *upload) bool { return other == ended })
 	if isDelivered {
 		w.deliveredBytes += ended.sizeBytes
 	}
@@ -98,6 +110,9 @@ func (w *uploadWindow) releaseUpload(ended *upload, isDelivered bool, now time.T
 		w.windowBytes = w.policy.ResizeWindow(w.windowBytes, transferredBytes, elapsed)
 	} else { // transferredBytes includes attempts that began before this one.
 		w.windowBytes = max(w.windowBytes, w.policy.ResizeWindow(w.windowBytes, transferredBytes, now.Sub(ended.oldestStartedAt)))
+		if isDelivered { // Its own rate is a lower bound, however long the oldest attempt has been silent.
+			w.windowBytes = w.policy.ResizeWindow(w.windowBytes, ended.sizeBytes, elapsed)
+		}
 	}
 	if isSlow || isDelivered {
 		w.releasedAt = now
@@ -105,10 +120,7 @@ func (w *uploadWindow) releaseUpload(ended *upload, isDelivered bool, now time.T
 			w.isSlow = isSlow
 		}
 	}
-	select {
-	case w.released <- struct{}{}:
-	default:
-	}
+	w.admitWaitingLocked(now)
 }
 
 // estimateDrainDuration returns how long a body of sizeBytes may still be in transit once its connection has accepted it.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
 
 // simulatedLink is an uplink that its requests share fairly, in the simulated time of synctest.
@@ -25,6 +26,8 @@ type simulatedLink struct {
 	// isBuffered makes it accept a whole body at once, as a tunnel does.
 	isBuffered bool
 	wire       chan struct{}
+	// intercept, if set, receives each request after its upload. It may block.
+	intercept func(ctx context.Context, body []byte)
 }
 
 func (l *simulatedLink) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -50,6 +53,9 @@ func (l *simulatedLink) RoundTrip(request *http.Request) (*http.Response, error)
 			<-l.wire
 		}
 	}
+	if l.intercept != nil {
+		l.intercept(ctx, received.Bytes())
+	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -66,6 +72,7 @@ func (l *simulatedLink) RoundTrip(request *http.Request) (*http.Response, error)
 type linkTest struct {
 	*testing.T
 	link         *simulatedLink
+	engine       *ingesttest.Engine
 	client       *Client
 	timeoutCount atomic.Int32
 	// isNodeDown is the node's state at the last timeout.
@@ -76,7 +83,8 @@ type linkTest struct {
 func runLinkTest(t *testing.T, name string, bitsPerSecond int64, run func(*linkTest)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			test := &linkTest{T: t, link: &simulatedLink{handler: newFakeCluster(&ingesttest.Engine{}), wire: make(chan struct{}, 1)}}
+			engine := &ingesttest.Engine{}
+			test := &linkTest{T: t, engine: engine, link: &simulatedLink{handler: newFakeCluster(engine), wire: make(chan struct{}, 1)}}
 			test.link.bitsPerSecond.Store(bitsPerSecond)
 			test.client, _ = startClient(t, Config{URLs: []string{"http://node"}, DisableRouting: true, OnError: func(err error) {
 				if errors.Is(err, context.DeadlineExceeded) {
@@ -94,17 +102,39 @@ func runLinkTest(t *testing.T, name string, bitsPerSecond int64, run func(*linkT
 
 // sendBatches queues count batches of about sizeBytes that do not overlap.
 func (test *linkTest) sendBatches(count, sizeBytes int) {
-	source, err := NewSource("", "m", map[string]string{"turbine": "t1"})
+	test.sendTurbineBatches("t1", count, sizeBytes)
+}
+
+func (test *linkTest) sendTurbineBatches(turbine string, count, sizeBytes int) (receipts []*Receipt) {
+	source, err := NewSource("", "m", map[string]string{"turbine": turbine})
 	requireNoError(test, err)
-	field := String("spectrum", strings.Repeat("x", 32<<10))
+	field := String("spectrum", strings.Repeat("x", min(sizeBytes, 32<<10)))
 	for range count {
 		var batch Batch
 		test.batchCount++
 		for batch.SizeBytes() < sizeBytes {
 			requireNoError(test, batch.Add(source, time.Unix(int64(test.batchCount), int64(batch.Len())), field))
 		}
-		_, err := test.client.Send(test.Context(), &batch)
+		receipt, err := test.client.Send(test.Context(), &batch)
 		requireNoError(test, err)
+		receipts = append(receipts, receipt)
+	}
+	synctest.Wait()
+	return receipts
+}
+
+// requirePromptWrites fails unless each of 20 batches of sizeBytes, a second apart, takes under 100 ms of simulated time.
+func (test *linkTest) requirePromptWrites(sizeBytes int) {
+	test.Helper()
+	for range 20 {
+		ctx, cancel := context.WithTimeout(test.Context(), 100*time.Millisecond)
+		err := test.sendTurbineBatches("t1", 1, sizeBytes)[0].Wait(ctx)
+		cancel()
+		if err != nil {
+			test.Errorf("a batch of %d bytes: %v", sizeBytes, err)
+			return
+		}
+		time.Sleep(time.Second)
 	}
 }
 
@@ -167,5 +197,52 @@ func TestSilentNodeTimesOutAfterRequestTimeout(t *testing.T) {
 		if actual := test.timeoutCount.Load(); actual != 1 || !test.isNodeDown.Load() {
 			test.Errorf("%d attempts have timed out, expected 1 that marks the node as down", actual)
 		}
+	})
+}
+
+func TestWaitingAttemptsDoNotBlockOthers(t *testing.T) {
+	const smallBytes, mediumBytes, largeBytes = 1000, 200_000, 900_000
+	runLinkTest(t, "failed shard", 1e9, func(test *linkTest) {
+		test.engine.Intercept = func(part *replica.Part, _ bool, apply func()) {
+			if bytes.Contains(part.Command, []byte("failed")) {
+				part.Outcome = replica.Unknown
+				return
+			}
+			apply()
+		}
+		test.link.intercept = func(_ context.Context, body []byte) {
+			if bytes.Contains(body, []byte("failed")) {
+				time.Sleep(4 * time.Second)
+			}
+		}
+		test.sendTurbineBatches("failed", 8, largeBytes)
+		test.requirePromptWrites(smallBytes)
+		test.requirePromptWrites(largeBytes)
+	})
+	for name, healthySizes := range map[string][]int{"silent connection": {smallBytes}, "growth beside a silent connection": {mediumBytes, largeBytes}} {
+		runLinkTest(t, name, 1e9, func(test *linkTest) {
+			test.link.intercept = func(ctx context.Context, body []byte) {
+				if bytes.Contains(body, []byte("silent")) {
+					<-ctx.Done()
+				}
+			}
+			test.sendTurbineBatches("silent", 1, largeBytes)
+			time.Sleep(16 * time.Second)
+			for _, sizeBytes := range healthySizes {
+				test.requirePromptWrites(sizeBytes)
+			}
+		})
+	}
+}
+
+func TestSmallBatchesDoNotStarveALargeOne(t *testing.T) {
+	runLinkTest(t, "backlog", 256_000, func(test *linkTest) {
+		test.sendBatches(4, 200_000)
+		large := test.sendTurbineBatches("t2", 1, 1<<20)[0]
+		test.sendBatches(100, 200_000)
+		ctx, cancel := context.WithTimeout(test.Context(), 4*time.Minute) // The whole backlog takes 12 minutes.
+		defer cancel()
+		requireNoError(test, large.Wait(ctx))
+		test.requireDrain(computeDrainTimeout(22_000_000, 256_000), 0)
 	})
 }

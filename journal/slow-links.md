@@ -21,6 +21,17 @@
 
 A batch cannot be divided, so the client's timeout also restarts with each piece that the connection takes or delivers. The client waits for the window before it encodes a batch, so a waiting batch uses the IDs that an earlier one has learned and is several times smaller.
 
+### Which attempts count
+
+A client cannot tell an attempt that waits for its answer from one that a tunnel still holds. So an attempt is admitted once the earlier ones, **each counted with at most its own size**, leave room in the window: a shared link carries no more of them before it finishes.
+An attempt counts only its unfinished rows, and only once it has their routes. Every result measures the link, also "shard unavailable".
+
+| Other option | Why not |
+|---|---|
+| Count whole attempts, first in, first out | The first version: [one waiting batch blocked all others](bugs/waiting-batch-blocks-client.md) |
+| A separate allowance for small attempts | Not built: a second window and a threshold, and no help just above it |
+| Stop counting an attempt after its time at 256 kbit/s | Not built: 0.9 MB would still block for 28 s, and attempts would accumulate on a slower link |
+
 ## Measurements
 
 Real processes behind a proxy that shares its rate fairly and buffers without limit, one run each. Before the change, the runs at 10 Mbit/s, of the backlog at 2 Mbit/s and of the import stored next to nothing in 100 to 160 s.
@@ -55,6 +66,9 @@ Both were found by reading, and have unit tests only.
 
 ## What still stands in the way
 
+- Until a client has measured its link, a batch of 480 kB or more waits for an earlier one of that size: up to 4 s for a failed shard, or `RequestTimeout` for a silent connection. With a `RequestTimeout` below 16 s, the 4 s count as a slow link.
+- After a large attempt has timed out, the next one waits longer by its size at 256 kbit/s. With a `RequestTimeout` of 5 s, a second silent connection delayed its batch by 46 s.
+- A backlog of small batches shares the link with a large one, which can then time out behind a proxy that buffers. In simulated time at 2 Mbit/s, 1 MiB among 100 batches of 200 kB was unfinished after a minute.
 - At 256 kbit/s, catch-up gets half of the link. The rest is a constant 120 kbit/s in both directions together, probably the heartbeats of 25 groups with their TCP overhead.
 - Entries have a fixed window of 24 MiB per peer, and frames of up to 4 MiB. Behind the proxy at 256 kbit/s, a backlog of 24 entries of 280 kB was unfinished after 300 s: the frame connection timed out again and again, and each time lost its frame.
   The likely cause is the retransmission timeout of 2 s on a window that the proxy keeps closed, since `tbf` showed no such timeout. A smaller backlog passed that proxy at 1 Mbit/s.
