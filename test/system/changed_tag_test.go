@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // Each turbine gives 1,000 kW for one hour, and changes a tag in that hour. The readings alone look like those of two sources.
@@ -179,4 +180,27 @@ func TestEndSeriesEndsAReturningTagAtItsFirstChange(t *testing.T) {
 			t.Errorf("%+v has the integral %q with the error %v, expected %d", current, output, err, len(current.owners))
 		}
 	}
+}
+
+// The owner changes, then the site, and then both return. The last command names only the site, so it does not find the first owner.
+func TestKnownIssueEndSeriesMissesAReturningValueAcrossChangesOfOtherTags(t *testing.T) {
+	runInParallel(t)
+	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
+	const start = 1_699_920_000
+	var lines strings.Builder
+	for hour, tags := range []string{"owner=a,site=x", "owner=b,site=x", "owner=b,site=y", "owner=a,site=x"} {
+		fmt.Fprintf(&lines, "m,%s,turbine=t1 power=1 %d000000000\n", tags, start+3600*hour)
+	}
+	requireWrite(t, node, "", lines.String(), http.StatusNoContent)
+	_, err := node.Run("end-series", `{owner="b",site="y"}`, "--successor", "owner=a", "--successor", "site=x", "--confirm")
+	requireNoError(t, err)
+	_, err = node.Run("end-series", `{owner="b",site="x"}`, "--successor", "site=y", "--confirm")
+	requireNoError(t, err)
+	output, err := node.Run("export", `{turbine="t1"}`, "--group-by", "", "--max-gap", "5h", "--functions", "integral",
+		"--start", fmt.Sprint(start), "--end", fmt.Sprint(start+4*3600))
+	requireNoError(t, err)
+	if !strings.HasSuffix(strings.TrimSpace(output), ",4") {
+		err = fmt.Errorf("four hours of 1 have the integral %q, expected 4", output)
+	}
+	knownissue.ExpectFailure(t, err)
 }
