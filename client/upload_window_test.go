@@ -16,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // simulatedLink is an uplink that its requests share fairly, in the simulated time of synctest.
@@ -244,5 +245,17 @@ func TestSmallBatchesDoNotStarveALargeOne(t *testing.T) {
 		defer cancel()
 		requireNoError(test, large.Wait(ctx))
 		test.requireDrain(computeDrainTimeout(22_000_000, 256_000), 0)
+	})
+}
+
+func TestKnownIssueSmallBatchesDelayALargeOneBehindABufferingProxy(t *testing.T) {
+	runLinkTest(t, "backlog", 2_000_000, func(test *linkTest) {
+		test.link.isBuffered = true
+		test.sendBatches(4, 200_000)
+		large := test.sendTurbineBatches("t2", 1, 1<<20)[0]
+		test.sendBatches(100, 200_000)
+		ctx, cancel := context.WithTimeout(test.Context(), time.Minute) // Its own transfer takes 4 s.
+		defer cancel()
+		knownissue.AllowFailure(test, large.Wait(ctx)) // The order of the attempts varies.
 	})
 }
