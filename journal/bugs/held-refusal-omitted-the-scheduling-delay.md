@@ -17,6 +17,9 @@ A node that schedules promptly holds for 3.5 s as before, and the rule for which
 | 2,200 a second with retries: before | 8% of 14,000 | 5.5 s | 18,300 |
 | With retries: after, at the same time | 3% of 16,000 | 5.2 s | 18,600 |
 
+With a load average of 40, two more alternating runs without retries had longest answers of 4.0 and 3.6 s, against 4.0 and 4.5 s before. They acknowledged 12,800 and 18,700 batches, against 17,000 and 10,500.
+At 1,900 a second, with a generator on one core, the longest were 5.1 and 3.7 s, against 3.9 s twice. So the noise hides any effect on the goodput, and on the single longest answer.
+
 | Option | Result |
 |---|---|
 | Also time a `runtime.Gosched`, since a timer bypasses the global run queue | The same delays of 200 to 450 ms. Not kept |
