@@ -191,8 +191,8 @@ In the first 8 s queries take about a third of the core: 14% themselves, and the
 But the median on such a node was 30 to 150 ms while writes that needed the directory took seconds, and timeouts are no samples. The admitted queries took 6% of the core themselves.
 Their larger cost was elsewhere: twice the directory calls, nine times the failed ones, and 4,700 more sockets. The version in which a query keeps its slot during that wait was no better: 0.01 against 0.10 M/s, one run each.
 
-**Fix.** The kernel's `schedstat` tells such a node from one with a slow disk, a slow directory or a full core of its own: its threads waited 40 to 100 times as long as they ran.
-While that holds and one sampled live write is late, finished or not, [a query starts every 10 s](../docs/scheduling.md#queueing-delay).
+**A fix that was undone** (281be85b and 7f3300a3). The guess was that the kernel's `schedstat` tells such a node from one with a slow disk, a slow directory or a full core of its own: its threads waited 40 to 100 times as long as they ran.
+While that holds and one sampled live write is late, finished or not, a query started every 10 s. The figures below are of that rule.
 
 Cold starts on one core, side by side on a machine with a load average of 50 to 200. The control alone varied from 0.26 to 0.46 M/s in the first row.
 
@@ -220,5 +220,8 @@ Cold starts on one core, side by side on a machine with a load average of 50 to 
 
 - The control is far below the load too, and is unstable. Its first 8 s had 0.48 to 0.89 M/s in three runs, against 0.08 to 0.55 with dashboards. First touches of huge pages take 17 to 28% of the cores, and the monitor threads 11%.
 - Queries themselves now take 1% of the cores. Their connections and refusals take about 3%, and reading `schedstat` took 1.6% at twice the final rate.
-- 440 to 580 queries are still admitted in the first 8 s, presumably most before a write is late (`TestKnownIssueCPUStarvedNodeAdmitsAllQueriesUntilAWriteIsLate`).
+- 440 to 580 queries are still admitted in the first 8 s, presumably most before a write is late.
 - Admission alone may not suffice: a build that refused every query had 0.26 M/s in the first 8 s, in one run. It had 3,000 more sockets and four times the directory calls of the control. Why is not known.
+
+**Why it was undone.** An independent model's test ran an almost idle node on a busy host. Its threads also wait long for a core, so one paused peer made it refuse 11 to 15 of 75 reads, and a missing majority 37 to 69. The earlier code refused none.
+That is an ordinary fault on an ordinary host, and worse than the bug, whose own case of 96 nodes had not improved. A next attempt must not count a write's wait for a leader or a majority, and must exempt a node whose queues are empty.

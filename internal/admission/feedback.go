@@ -131,10 +131,6 @@ func (l *lane) recordHolder(latency, now time.Duration) {
 // that may be less than one, which a node needs if it has a fraction of a core or of a network link.
 func (l *lane) computePause(now time.Duration) time.Duration {
 	q := l.resource.queue
-	q.refreshCPUMeter(now)
-	if q.hasStarvedWrites(now) {
-		return starvedPause
-	}
 	// A write waits for this node's cores only behind other writes, so pauses would not shorten that part of its delay.
 	delay := max(0, q.writeLatency.computeDelay(now)-q.Cores.lanes[LiveWrite].meanWait)
 	slotCount := max(l.reduceLimit(delay, queryDelayStep), minPacedSlotsPerCore*float64(q.coreCount))
@@ -152,7 +148,7 @@ func (q *Queue) computeCoreShare(l *lane, now time.Duration) float64 {
 		return l.reduceLimit(q.writeLatency.computeDelay(now), scanDelayStep)
 	case Backfill:
 		delay := q.writeLatency.computeDelay(now)
-		if q.queries != nil && !q.hasStarvedWrites(now) { // Otherwise the queries wait for the writes, not for backfill.
+		if q.queries != nil {
 			delay = max(delay, q.queries.latency.computeDelay(now)+q.queries.lanes[Dashboard].estimateDelay(now))
 		}
 		return l.reduceLimit(delay, backfillDelayStep)

@@ -2,6 +2,8 @@ package admission
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,30 +11,36 @@ import (
 	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
-// In a cold start those queries dial peers and call the directory, for which the first writes wait (journal/retry-avalanche.md).
-func TestKnownIssueCPUStarvedNodeAdmitsAllQueriesUntilAWriteIsLate(t *testing.T) {
-	const queryCount = 10
-	admittedCount := 0
+// On a CPU-starved node the median write stays fast, while those that need the directory take seconds (journal/retry-avalanche.md).
+func TestKnownIssueQueriesIgnoreLateWritesBesideAFastMedian(t *testing.T) {
+	const queryCount = 200
+	var admittedCount atomic.Int32
 	synctest.Test(t, func(t *testing.T) {
-		q, start := newTestNode(), time.Now()
-		q.ReadCPUTimes = func() CPUTimes { return CPUTimes{Running: time.Since(start) / 25, Waiting: 3 * time.Since(start)} }
-		time.Sleep(time.Minute)
-		var write Ticket
-		q.BeginLiveWrite(&write, 0)
-		defer q.EndLiveWrite(&write)
-		for range queryCount {
-			time.Sleep(20 * time.Millisecond)
-			var slot Slot
-			if q.queries.Admit(t.Context(), &Ticket{Priority: Dashboard}, &slot) == nil {
-				admittedCount++
-			}
-			slot.Release()
+		q := newTestNode()
+		var requests sync.WaitGroup
+		for index := range queryCount {
+			time.Sleep(100 * time.Millisecond)
+			requests.Go(func() {
+				latency := 20 * time.Millisecond
+				if index%10 == 0 {
+					latency = 2950 * time.Millisecond
+				}
+				time.Sleep(latency)
+				q.RecordLiveWrite(latency, 0)
+			})
+			requests.Go(func() {
+				var slot Slot
+				if q.queries.Admit(t.Context(), &Ticket{Priority: Dashboard}, &slot) == nil {
+					admittedCount.Add(1)
+					slot.Release()
+				}
+			})
 		}
-		time.Sleep(3 * time.Second)
+		requests.Wait()
 	})
 	var result error
-	if admittedCount > queryCount/2 {
-		result = fmt.Errorf("%d of %d queries were admitted beside a write of 3 s, expected at most half", admittedCount, queryCount)
+	if admittedCount.Load() > queryCount/2 {
+		result = fmt.Errorf("%d of %d queries were admitted while every tenth write took 3 s, expected at most half", admittedCount.Load(), queryCount)
 	}
 	knownissue.ExpectFailure(t, result)
 }

@@ -4,12 +4,8 @@ import (
 	"container/heap"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
-
-// pausedPollInterval bounds the time until the queue notices that a long pause no longer applies.
-const pausedPollInterval = 500 * time.Millisecond
 
 // pollInterval bounds the time until the queue notices a change of Options.HasRoom that no event has announced.
 const pollInterval = 10 * time.Millisecond
@@ -22,14 +18,10 @@ type Queue struct {
 	MeasureRoundTrip func() time.Duration
 	// CountBusyGoroutines returns those that compute or wait for a processor. Its default returns zero. Set it before the first request.
 	CountBusyGoroutines func() int
-	// ReadCPUTimes returns those of the process. Its default returns zeros. Set it before the first request.
-	ReadCPUTimes func() CPUTimes
 
 	origin                 time.Time // All other times are durations since origin.
 	coreCount              int
 	computeInitialBaseline func() time.Duration
-	// timedWriteDue is when the write that BeginLiveWrite times becomes late, or zero without one.
-	timedWriteDue, lateWriteUntil atomic.Int64
 
 	mutex     sync.Mutex
 	resources []*Resource
@@ -41,7 +33,6 @@ type Queue struct {
 	wasStarved          bool
 	nextStarvationCheck time.Duration
 	writeLatency        latencyMeter
-	cpu                 cpuMeter
 	queries             *Resource // The one that is adaptive and paced, or nil.
 	timer               *time.Timer
 	timerDue            time.Duration // Zero while timer is stopped.
@@ -53,7 +44,6 @@ func NewQueue(coreCount int) *Queue {
 	q.Cores = q.newCores()
 	q.MeasureRoundTrip = func() time.Duration { return 0 }
 	q.CountBusyGoroutines = func() int { return 0 }
-	q.ReadCPUTimes = func() CPUTimes { return CPUTimes{} }
 	q.computeInitialBaseline = sync.OnceValue(func() time.Duration { return promptLatency + nominalSyncTime + 2*q.MeasureRoundTrip() })
 	return q
 }
@@ -94,7 +84,7 @@ func (q *Queue) dispatch(now time.Duration) {
 		switch {
 		case len(l.waiters) == 0:
 		case now < l.pausedUntil:
-			due = min(due, l.pausedUntil, now+pausedPollInterval)
+			due = min(due, l.pausedUntil)
 		case l.resource == q.Cores && l.priority != LiveWrite:
 			due = min(due, now+sendLeaseDuration)
 		default:

@@ -36,7 +36,6 @@ type Ticket struct {
 
 	service atomic.Int64
 	waited  time.Duration // Guarded by Queue.mutex.
-	isTimed bool          // See Queue.BeginLiveWrite.
 }
 
 // ServiceTime returns the duration of the request's finished slices.

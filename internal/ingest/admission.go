@@ -159,7 +159,6 @@ func (r *reservation) setBackfill(isBackfill bool) error {
 		return r.setLowPriority(false)
 	}
 	r.windowSlot.Release()
-	r.flow.queue.EndLiveWrite(&r.ticket)
 	if !r.isBackfill() && (r.flow.window.Refuses(admission.Backfill) || r.flow.queue.Cores.Refuses(admission.Backfill)) {
 		return rejectRequest(admission.DescribeRefusal(admission.Backfill.String(), maxQueueDelay))
 	}

@@ -76,7 +76,6 @@ func (r *requestState) receiveBody(protocol Protocol, request *Request) ([]byte,
 	elapsed := request.AccessDelay + r.receiveTime.Sub(start)
 	r.deadline = r.receiveTime.Add(requestTimeout - min(elapsed, max(request.AccessDelay, maxUploadDeduction)))
 	r.receiveTime = r.receiveTime.Add(-waited)
-	r.flow.queue.BeginLiveWrite(&r.ticket, r.flow.batchDelay)
 	if !r.windowSlot.IsHeld() || !r.windowSlot.Confirm() {
 		if err := r.enterWindow(len(body)); err != nil {
 			return nil, err

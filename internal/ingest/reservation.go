@@ -142,7 +142,6 @@ func (r *reservation) releaseAll() {
 	if r.hasFinishedInTime && !r.isBackfill() { // Writes to a shard without a majority say nothing about the load.
 		r.flow.queue.RecordLiveWrite(time.Since(r.receiveTime), r.flow.batchDelay)
 	}
-	r.flow.queue.EndLiveWrite(&r.ticket)
 	r.hasFinishedInTime = false
 	r.ticket = admission.Ticket{}
 	r.isAbandoned = nil

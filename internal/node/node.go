@@ -226,7 +226,6 @@ func (n *Node) Start(ctx context.Context) error {
 	queue := admission.NewQueue(admission.CountCores())
 	queue.MeasureRoundTrip = n.transport.MeasureRoundTrip
 	queue.CountBusyGoroutines = admission.NewGoroutineCounter()
-	queue.ReadCPUTimes = admission.ReadCPUTimes
 	n.Registry.MustRegister(queue)
 	restoredClusterID := ""
 	if clusterMap.RestoredBackup != "" {

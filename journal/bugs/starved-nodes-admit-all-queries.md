@@ -6,6 +6,6 @@
 
 **Cause.** The pauses between queries followed the median of the writes that ended in time. It stayed low, while the writes that waited for the directory took seconds or timed out.
 
-**Fix.** A CPU-starved process pauses its queries while a live write is late. [The measurements](../retry-avalanche.md#queries-on-cpu-starved-nodes) include what is left.
+**Still open.** A pause of the queries of a CPU-starved process with a late write [was built and undone](../retry-avalanche.md#queries-on-cpu-starved-nodes), because it refused the reads of idle nodes on a busy host.
 
-**Tests.** `TestCPUStarvedNodeWithLateWritesServesFewQueries` and `TestOnlyLateLiveWritesPauseTheQueriesOfACPUStarvedNode`.
+**Test.** `TestKnownIssueQueriesIgnoreLateWritesBesideAFastMedian`.
