@@ -138,3 +138,53 @@ func TestQueriesResumeWithinTheLimitAfterASharedLookup(t *testing.T) {
 		}
 	}
 }
+
+// measureResumedQueries sends 200 queries per second for 10 s to a node of one core. Each waits for the directory, and then
+// for its peers, for 60 ms each. It returns the refused queries, and the most slots of ResumedQueries that were held at once.
+func measureResumedQueries(t *testing.T, memoryLimitBytes int64, isMemoryInUse bool) (refusedCount, maxHeldCount int) {
+	const roundTrip = 60 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		service := &Service{budget: resources.NewBudget(admission.NewQueue(1), memory.NewBudget(memoryLimitBytes))}
+		service.metrics.refusals = prometheus.NewCounter(prometheus.CounterOpts{})
+		if isMemoryInUse {
+			service.budget.AddBytes(service.budget.LimitBytes / 2)
+		}
+		dispatcher := &fanout.Dispatcher{Config: Config{Router: slowRouter{lookupDuration: roundTrip}}}
+		var queries sync.WaitGroup
+		var mutex sync.Mutex
+		for range 2000 {
+			queries.Go(func() {
+				ticket, err := service.Admit(t.Context())
+				if err == nil {
+					defer ticket.Release()
+					_ = dispatcher.VisitShards(ticket.Bind(t.Context()), &plan.Plan{Request: Request{Timeout: time.Hour}}, nil, nil)
+					time.Sleep(roundTrip)
+				}
+				heldCount, _ := service.budget.ResumedQueries.CountSlots(admission.Dashboard)
+				mutex.Lock()
+				defer mutex.Unlock()
+				maxHeldCount = max(maxHeldCount, heldCount)
+				if err != nil {
+					refusedCount++
+				}
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		queries.Wait()
+	})
+	return refusedCount, maxHeldCount
+}
+
+func TestDistantPeersCauseNoRefusalOfResumedQueries(t *testing.T) {
+	if actual, _ := measureResumedQueries(t, 512<<20, false); actual != 0 {
+		t.Errorf("%d queries were refused, expected 0", actual)
+	}
+}
+
+func TestFewQueriesResumeWhileMemoryIsScarce(t *testing.T) {
+	for memoryLimitBytes, isMemoryInUse := range map[int64]bool{64 << 20: false, 512 << 20: true} {
+		if _, actual := measureResumedQueries(t, memoryLimitBytes, isMemoryInUse); actual > 8 {
+			t.Errorf("%d resumed queries held a slot at once with a memory limit of %d bytes, expected at most 8", actual, memoryLimitBytes)
+		}
+	}
+}

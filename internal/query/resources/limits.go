@@ -4,12 +4,15 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/sys/memory"
 )
 
 const (
 	maxQueriesPerCore = 128
-	// maxResumedQueriesPerCore equals the limit that Limits.Queries adapts to while the cores are busy.
-	maxResumedQueriesPerCore = 8
+	// busyResumedQueriesPerCore equals the limit that Limits.Queries adapts to while the cores are busy. More need spare memory.
+	busyResumedQueriesPerCore = 8
+	// resumedQueryBytes is the memory that a resumed query is assumed to need. A burst starts before any of it is charged.
+	resumedQueryBytes = 1 << 20
 	// queryLease is how long a query counts as in flight. A longer one is a scan, or waits for its client or an election.
 	queryLease = 200 * time.Millisecond
 	// maxQueryDelay is how long a query waits for its start.
@@ -55,7 +58,12 @@ func (b *Budget) createLimits() {
 		HasRoom: hasCoreForQuery,
 	})
 	b.ResumedQueries = q.NewResource(admission.Options{
-		Name: "resumed_query", Limit: maxResumedQueriesPerCore * coreCount, Lease: queryLease, HasRoom: hasCoreForQuery,
+		Name: "resumed_query", Limit: maxQueriesPerCore * coreCount, Lease: queryLease, IsAdaptive: true,
+		HasRoom: func(priority admission.Priority) bool {
+			heldCount, _ := b.ResumedQueries.CountSlots(priority)
+			hasMemory := b.Node.UsedBytes(memory.Queries) < b.LimitBytes/8 && int64(heldCount)*resumedQueryBytes < b.LimitBytes
+			return hasCoreForQuery(priority) && (heldCount < busyResumedQueriesPerCore*coreCount || hasMemory)
+		},
 	})
 	b.Queries = q.NewResource(admission.Options{
 		Name: "query", Limit: maxQueriesPerCore * coreCount, Lease: queryLease, MaxDelay: maxQueryDelay, OverloadDelay: 50 * time.Millisecond, IsAdaptive: true, IsPaced: true,
