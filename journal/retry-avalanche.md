@@ -173,6 +173,18 @@ In the model of `TestRetryingClientsAreRefusedAsRarelyAsTheTimeoutAllows`, faile
 - With a base load of 2.8 M/s on a core whose capacity was about 3, and batches that are given up after 15 s, neither version recovered within 34 s.
 - Behind a round-robin proxy, each node logs a row with names for each sensor that it sees first. A young fleet then has under half the capacity, with or without a burst.
 
+### The absolute rates again
+
+bfe1e80b and 2551e67a ran side by side: nine nodes on one core, 2.8 M/s with 10 s at 12 M/s, and batches given up after 15 s. Other tests used half of the machine, and the p99 was already 0.05 to 10 s before the burst, so the base load was near the capacity.
+
+| M/s | bfe1e80b | 2551e67a |
+|---|---|---|
+| Goodput in the 40 s from the burst's start | 2.76, 1.66, 2.00 | 1.96, 1.58, 1.79 |
+| The worst 5 s | 1.58, 0.73, 0.45 | 1.03, 0.79, 0.96 |
+| Leader changes | 0, 0, 0 | 26, 0, 26 |
+
+**Neither recovered within 34 s, and the worst 5 s are no better.** They come 20 s after the burst's start, when batches begin to be given up. The gain of this round needs spare capacity at the base load.
+
 ### Dashboards in a cold start
 
 16 nodes on one core started empty into 0.8 M/s. Without dashboards the p99 was normal after 12 to 16 s, in two runs. With 333 dashboards, the first 16 s had 5 to 95% of that goodput in four runs.
