@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,6 +26,12 @@ import (
 // objectRetryTimeout is how long a restore repeats a request to the object store, as one of a backup's bucket is repeated.
 const objectRetryTimeout = 10 * time.Minute
 
+const (
+	// ownerTimeout is how long a founder waits for the founder that is to store an object, before it stores that itself.
+	ownerTimeout      = 20 * time.Second
+	ownerPollInterval = 250 * time.Millisecond
+)
+
 // ObjectStore is the restored cluster's; see objectstore.Client.
 type ObjectStore interface {
 	objectstore.Store
@@ -40,6 +47,8 @@ type Tiering struct {
 
 	// passesThroughNode is set once the server has refused a copy.
 	passesThroughNode atomic.Bool
+	// lateOwners has a key for each founder that has exceeded ownerTimeout.
+	lateOwners sync.Map
 }
 
 func (t *Tiering) locateObject(shard topology.ShardID, hash Hash) string {
@@ -106,25 +115,56 @@ func (r objectReader) ReadAt(dst []byte, offset int64) (int, error) {
 	return len(dst), nil
 }
 
-// storeObjects stores the objects of the installed stubs. Each founder starts at another one, and skips those that exist.
+// waitForOwner returns true once the object at url exists, and false if the caller is to store it.
+// Only the first wait for a stopped owner takes ownerTimeout.
+func (t *Tiering) waitForOwner(ctx context.Context, owner topology.NodeID, url string, sizeBytes int64) bool {
+	for deadline := time.Now().Add(ownerTimeout); time.Now().Before(deadline); {
+		if _, isLate := t.lateOwners.Load(owner); isLate || owner == t.Node {
+			return false
+		}
+		if t.probeObject(ctx, url, sizeBytes) == nil {
+			return true
+		}
+		select {
+		case <-time.After(ownerPollInterval):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	t.lateOwners.Store(owner, nil)
+	return false
+}
+
+// storeObjects stores the objects of the installed stubs. Each has one founder as its owner, because a verification downloads it.
+// A founder stores its own before it waits for the others'.
 func (r shardRestore) storeObjects(ctx context.Context) error {
-	if r.Target.Tiering == nil {
+	target := r.Target.Tiering
+	if target == nil {
 		return nil
 	}
 	snapshot := r.store.Snapshot()
 	stubs := snapshot.PinStubs()
 	snapshot.Release()
-	start := max(0, slices.Index(r.Target.Founders, r.Target.Tiering.Node)) * len(stubs) / len(r.Target.Founders)
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(maxCopyCount)
-	for _, stub := range slices.Concat(stubs[start:], stubs[:start]) {
-		copies.Go(func() error {
-			defer stub.Release()
-			if err := r.Target.Tiering.Retry(ctx, func() error { return r.storeObject(ctx, stub) }); err != nil {
-				return fmt.Errorf("storing %s: %w", stub.Listing().ObjectURL(), err)
+	for _, isOwn := range []bool{true, false} {
+		for index, stub := range stubs {
+			owner := r.Target.Founders[(int(r.shard)+index)%len(r.Target.Founders)]
+			if (owner == target.Node) != isOwn {
+				continue
 			}
-			return nil
-		})
+			copies.Go(func() error {
+				defer stub.Release()
+				listing := stub.Listing()
+				if target.waitForOwner(ctx, owner, listing.StubBodyURL(), listing.StubBody.Size) {
+					return nil
+				}
+				if err := target.Retry(ctx, func() error { return r.storeObject(ctx, stub) }); err != nil {
+					return fmt.Errorf("storing %s: %w", listing.ObjectURL(), err)
+				}
+				return nil
+			})
+		}
 	}
 	return copies.Wait()
 }
