@@ -11,3 +11,17 @@ The runs are short and have few merges, so they overstate the figure of 10 minut
 | 60 s after a preload of 5 minutes; 3a5ca56e | 2.39, 2.39, 2.46 | 2.45, 1.90, 2.46 | 39 to 40; 40 to 43 |
 
 **Result.** No cost shows in the medians. The run with 1.90 was slower in every phase, its data check included (66 s against 43 to 47), which points to the host; that was not confirmed.
+
+## After the speed changes
+
+The same method with `--preload 6m --warm-up 10s --duration 5m`, so that merges run. Every run passed the data check. The host withheld CPU time from three of the six runs.
+
+| In the order of the pairs | 2551e67a | 20eed6a0 |
+|---|---|---|
+| M readings per CPU second | 1.40, 1.92, 2.00 | 1.69, 2.03, 2.00 |
+| Seconds that the virtual CPUs waited for the host | 2,811; 165; 82 | 856; 43; 623 |
+| p99 of writes, ms | 188, 42, 43 | 102, 41, 120 |
+| Queries refused | 5%, 0, 0 | 0, 0, 1.2% |
+
+**The aim of 1.2 times is missed.** The medians differ by 4%, which is within the range of either version, and agrees with the 4 to 6% that the [profiles](packets-and-pins.md) predict.
+The 8 to 22% of the runs of 40 s did not hold. [No other candidate](removable-work.md) reaches 1%. A run of 10 minutes was not made.
