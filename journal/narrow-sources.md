@@ -76,3 +76,8 @@ All of these follow the number of sources or rows, so the rest needs a device's 
 A first merge, which these runs lack, takes another 56 to 67 ns per reading and replica in `BenchmarkWritePath`.
 
 In a profile of `fleet` with 300 dashboards, the request path took 36 ns, of which the field scanner has 17 and the socket 4, and apply about 10. No step there had 1% of the main number to gain.
+
+## On a machine of its own
+
+2 million series at 1 M/s with 200 dashboards, four cores per node, 45 s without merges or the data check, alternately. f02b94ec gave 0.655, 0.671 and 0.685 million readings per CPU second, and 2551e67a 0.514, 0.553 and 0.566.
+That is **1.2 times, and misses the aim of 1.5.** The farm panel's p99 fell from 32 to 36 ms to 23 to 24.

@@ -109,6 +109,8 @@ type Node struct {
 
 	directoryServer   *directory.Server
 	isFoundingProcess bool
+	// awaitsController is set in a founding member of the metadata group until the first controller has answered.
+	awaitsController atomic.Bool
 }
 
 // Open locks the data directory, checks its identity, and listens on the peer address.
@@ -217,6 +219,8 @@ func (n *Node) Start(ctx context.Context) error {
 	n.isFoundingProcess = n.Agent.Member.IsFoundingProcess()
 	if n.isFoundingProcess {
 		n.Tokens.TrustFoundingDisk()
+		_, isMetadataMember := clusterMap.FoundingReplicas(id)[topology.MetadataShard]
+		n.awaitsController.Store(isMetadataMember)
 	}
 	var err error
 	n.witness, err = openWitness(config.WitnessDirectory, clusterMap.ClusterID, id)
@@ -299,6 +303,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go n.runClock(ctx)
+	go n.awaitFirstController(ctx)
 	go n.Retention.Run(ctx)
 	go n.Tiering.Run(ctx)
 	go n.forecast.Run(ctx, n.disk)

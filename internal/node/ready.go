@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
+	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/readiness"
+	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
@@ -33,10 +37,24 @@ func (n *Node) CheckReady(ctx context.Context) error {
 			suspects = append(suspects, status.Shard)
 		}
 	}
+	if n.awaitsController.Load() {
+		return errors.New("the metadata group of this new cluster has not started its controller yet")
+	}
 	if err := n.prober.CheckLeaders(ctx, append(suspects, n.Engine.LoadStalls().Shards...)); err != nil {
 		return err
 	}
 	return n.Tokens.Confirm(ctx)
+}
+
+// awaitFirstController clears awaitsController. Until then, the loss of one founder can leave the metadata group without a leader.
+func (n *Node) awaitFirstController(ctx context.Context) {
+	const attemptTimeout, retryDelay = time.Second, 20 * time.Millisecond
+	for ; n.awaitsController.Load() && ctx.Err() == nil; rpc.Sleep(ctx, retryDelay) {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		_, err := n.Agent.Syncer.ReadMap(attemptCtx, mapsync.Linearizable)
+		cancel()
+		n.awaitsController.Store(err != nil)
+	}
 }
 
 func (n *Node) startProber() {
