@@ -37,9 +37,16 @@ type endSeriesCommand struct {
 	Selectors []string          `arg:"" name:"selector" sep:"none" help:"Selectors of the series with the old tags, such as '{farm=\"f003\",owner=\"juniper\"}'."`
 	Successor map[string]string `required:"" placeholder:"TAG=VALUE" help:"A tag in which the new series differ. An empty value means that they lack it. Repeatable."`
 	Confirm   bool              `env:"-" help:"Write. Without it, the command only shows where each series would end."`
+
+	shardKey, localityKey string
 }
 
 func (c *endSeriesCommand) Run(ctx context.Context) error {
+	status, err := c.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	c.shardKey, c.localityKey = status.ShardKey, status.LocalityKey
 	tlsConfig, err := c.loadTLSConfig()
 	if err != nil {
 		return err
@@ -109,7 +116,7 @@ func (c *endSeriesCommand) planMarkers(ctx context.Context, cluster *client.Clie
 			end, isFound, err = findFirstReading(ctx, cluster, successor, last.Time)
 		}
 		isMatched := isFound && end.Before(limit)
-		chain := newTagChain(cluster, &plan, last.Labels, c.Successor, limit)
+		chain := c.newTagChain(cluster, &plan, last.Labels, limit)
 		if isMatched && !handover.IsZero() && handover.Before(end) { // At end, the successor has a reading.
 			err = chain.endEarlierValue(ctx, successor, handover)
 		}

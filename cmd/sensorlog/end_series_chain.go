@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 )
 
 // tagChain finds where a series ended before its tag returned. After the values a, b, c, a, the commands name only
@@ -17,44 +18,57 @@ import (
 type tagChain struct {
 	cluster *client.Client
 	plan    *markerPlan
-	// changedTags is the Successor of the command. The series that have exactly commonLabels besides those tags are siblings.
-	changedTags  map[string]string
+	// siblingSets go from narrow to wide. The siblings at a change are the first set of which a series ends at that time.
+	siblingSets []siblingSet
+	limit       time.Time // Later readings are ignored.
+}
+
+// siblingSet holds the series that have commonLabels, and no other label for which isVariable is false.
+type siblingSet struct {
 	commonLabels client.Labels
-	limit        time.Time // Later readings are ignored.
+	isVariable   func(name string) bool
+}
+
+func newSiblingSet(series client.Labels, isVariable func(name string) bool) siblingSet {
+	commonLabels := maps.Clone(series)
+	maps.DeleteFunc(commonLabels, func(name, _ string) bool { return isVariable(name) })
+	return siblingSet{commonLabels: commonLabels, isVariable: isVariable}
 }
 
 // tagChange is the state of the siblings at the time at which one of them begins.
 type tagChange struct {
-	time  time.Time
-	ended []client.Labels
+	time     time.Time
+	siblings siblingSet
+	ended    []client.Labels
 	// reportingCount is the number of siblings with a value of that time. Above 1, the ended ones may have different successors.
 	reportingCount int
 }
 
-func newTagChain(cluster *client.Client, plan *markerPlan, series client.Labels, changedTags map[string]string, limit time.Time) *tagChain {
-	chain := &tagChain{cluster: cluster, plan: plan, changedTags: changedTags, limit: limit}
-	chain.commonLabels = chain.removeChangedTags(series)
+// newTagChain looks among the series that differ from series only in the changed tags. Other changes of the chain may be of other tags,
+// so it then looks among all series of that sensor with the same value of the shard key, unless that tag changes.
+func (c *endSeriesCommand) newTagChain(cluster *client.Client, plan *markerPlan, series client.Labels, limit time.Time) *tagChain {
+	isChanged := func(name string) bool {
+		_, isFound := c.Successor[name]
+		return isFound
+	}
+	chain := &tagChain{cluster: cluster, plan: plan, siblingSets: []siblingSet{newSiblingSet(series, isChanged)}, limit: limit}
+	if series[c.shardKey] != "" && !isChanged(c.shardKey) {
+		sensorLabels := []string{row.FieldLabel, row.MeasurementLabel, row.BucketLabel, c.shardKey, c.localityKey}
+		chain.siblingSets = append(chain.siblingSets, newSiblingSet(series, func(name string) bool { return isChanged(name) || !slices.Contains(sensorLabels, name) }))
+	}
 	return chain
 }
 
-func (c *tagChain) removeChangedTags(series client.Labels) client.Labels {
-	remaining := maps.Clone(series)
-	for name := range c.changedTags {
-		delete(remaining, name)
-	}
-	return remaining
-}
-
 // listLastReadings returns the last reading from start to end of each sibling that has one.
-func (c *tagChain) listLastReadings(ctx context.Context, start, end time.Time) (readings []client.Reading, err error) {
-	if len(c.commonLabels) == 0 || !start.Before(end) {
+func (c *tagChain) listLastReadings(ctx context.Context, siblings siblingSet, start, end time.Time) (readings []client.Reading, err error) {
+	if len(siblings.commonLabels) == 0 || !start.Before(end) {
 		return nil, nil
 	}
-	for last, err := range c.cluster.Latest(ctx, client.Query{Selectors: []string{labels.FromMap(c.commonLabels).String()}, Start: start, End: end}) {
+	for last, err := range c.cluster.Latest(ctx, client.Query{Selectors: []string{labels.FromMap(siblings.commonLabels).String()}, Start: start, End: end}) {
 		if err != nil {
 			return nil, err
 		}
-		if maps.Equal(c.removeChangedTags(last.Labels), c.commonLabels) {
+		if maps.Equal(newSiblingSet(last.Labels, siblings.isVariable).commonLabels, siblings.commonLabels) {
 			readings = append(readings, last)
 		}
 	}
@@ -64,17 +78,22 @@ func (c *tagChain) listLastReadings(ctx context.Context, start, end time.Time) (
 // markerSpan covers the markers of one change. That of a series with a reading at the time of the change is 1 ns later.
 const markerSpan = 2 * time.Nanosecond
 
-func (c *tagChain) readChange(ctx context.Context, changeTime time.Time) (tagChange, error) {
-	change := tagChange{time: changeTime}
-	readings, err := c.listLastReadings(ctx, changeTime, changeTime.Add(markerSpan))
-	for _, reading := range readings {
-		if isStalenessMarker(reading) {
-			change.ended = append(change.ended, reading.Labels)
-		} else {
-			change.reportingCount++
+func (c *tagChain) readChange(ctx context.Context, changeTime time.Time) (change tagChange, err error) {
+	for _, siblings := range c.siblingSets {
+		change = tagChange{time: changeTime, siblings: siblings}
+		readings, err := c.listLastReadings(ctx, siblings, changeTime, changeTime.Add(markerSpan))
+		for _, reading := range readings {
+			if isStalenessMarker(reading) {
+				change.ended = append(change.ended, reading.Labels)
+			} else {
+				change.reportingCount++
+			}
+		}
+		if err != nil || len(change.ended) > 0 {
+			return change, err
 		}
 	}
-	return change, err
+	return change, nil
 }
 
 // endEarlierValue plans the marker of returning at end, or earlier if siblings lie between its last value and end.
@@ -96,7 +115,7 @@ func (c *tagChain) endValuesBefore(ctx context.Context, old client.Labels, end t
 	if err != nil || len(change.ended) == 0 {
 		return err
 	}
-	laterReadings, err := c.listLastReadings(ctx, end.Add(markerSpan), c.limit)
+	laterReadings, err := c.listLastReadings(ctx, change.siblings, end.Add(markerSpan), c.limit)
 	for _, later := range laterReadings {
 		if err == nil && slices.ContainsFunc(change.ended, func(series client.Labels) bool { return maps.Equal(series, later.Labels) }) {
 			_, err = c.endBeforeSiblings(ctx, later.Labels, []client.Labels{old}, change)

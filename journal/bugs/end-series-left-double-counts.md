@@ -27,8 +27,15 @@ If another series that differs only in the changed tags reports at that time, th
 | End a at the next reading of any series that differs only in the changed tags | For a renamed turbine those are all turbines of its farm |
 | Correct the markers of series that never report again too | Two sources that are merged into one would end each other |
 
-**Limit.** A chain is followed only through the tags in `--successor` of the current command.
+## Changes of different tags
 
-**Cost.** Two more queries per series, and four or more if its successor has earlier readings.
+The chain was followed only through the tags in `--successor` of the current command. With an owner and a site, `ax bx by ax` counted five hours for four if the later change was ended first, and `ax by ay ax` in either order, since neither command names both tags.
+
+If no series that differs only in the changed tags has a marker at the time of the change, the command now applies the same evidence to all series of that sensor with the same shard key (`TestEndSeriesEndsAReturningValueAcrossChangesOfOtherTags`).
+The narrow set comes first, so that the three blades of a turbine, which change together, do not make each other ambiguous. Choosing the series with the fewest different tags was rejected: it is a guess, and can pick another turbine.
+
+**Limit.** If the shard key itself changes, the chain is followed only through the tags of the current command. The wider set would be the whole farm.
+
+**Cost.** One request for the cluster's shard key, three more queries per series, and five or more if its successor has earlier readings.
 
 **Tests.** `TestEndSeriesIgnoresFutureReadingsAndReportsAnOverlap`. `TestEndSeriesEndsNumbersAndStrings` and `TestEndedSeriesHoldsItsValueUntilItsSuccessorBegins` had required that strings stay open, and now require their markers.

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/harness"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // Each turbine gives 1,000 kW for one hour, and changes a tag in that hour. The readings alone look like those of two sources.
@@ -182,25 +181,39 @@ func TestEndSeriesEndsAReturningTagAtItsFirstChange(t *testing.T) {
 	}
 }
 
-// The owner changes, then the site, and then both return. The last command names only the site, so it does not find the first owner.
-func TestKnownIssueEndSeriesMissesAReturningValueAcrossChangesOfOtherTags(t *testing.T) {
+// Each turbine has four hours at 1 kW, and its tags return to the first values. No command names the first change.
+func TestEndSeriesEndsAReturningValueAcrossChangesOfOtherTags(t *testing.T) {
 	runInParallel(t)
 	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
 	const start = 1_699_920_000
-	var lines strings.Builder
-	for hour, tags := range []string{"owner=a,site=x", "owner=b,site=x", "owner=b,site=y", "owner=a,site=x"} {
-		fmt.Fprintf(&lines, "m,%s,turbine=t1 power=1 %d000000000\n", tags, start+3600*hour)
+	cases := []struct {
+		history  string   // The owner and the site of each hour.
+		commands []string // The old owner and site, and the successor's changed tags.
+	}{
+		{"ax bx by ax", []string{"by owner=a site=x", "bx site=y"}},
+		{"ax bx by ax", []string{"bx site=y", "by owner=a site=x"}},
+		{"ax by ay ax", []string{"by owner=a", "ay site=x"}},
+		{"ax by ay ax", []string{"ay site=x", "by owner=a"}},
 	}
-	requireWrite(t, node, "", lines.String(), http.StatusNoContent)
-	_, err := node.Run("end-series", `{owner="b",site="y"}`, "--successor", "owner=a", "--successor", "site=x", "--confirm")
-	requireNoError(t, err)
-	_, err = node.Run("end-series", `{owner="b",site="x"}`, "--successor", "site=y", "--confirm")
-	requireNoError(t, err)
-	output, err := node.Run("export", `{turbine="t1"}`, "--group-by", "", "--max-gap", "5h", "--functions", "integral",
-		"--start", fmt.Sprint(start), "--end", fmt.Sprint(start+4*3600))
-	requireNoError(t, err)
-	if !strings.HasSuffix(strings.TrimSpace(output), ",4") {
-		err = fmt.Errorf("four hours of 1 have the integral %q, expected 4", output)
+	for turbine, current := range cases { // All turbines change at the same times.
+		var lines strings.Builder
+		for hour, tags := range strings.Fields(current.history) {
+			fmt.Fprintf(&lines, "m,owner=%c,site=%c,turbine=t%d power=1 %d000000000\n", tags[0], tags[1], turbine, start+3600*hour)
+		}
+		requireWrite(t, node, "", lines.String(), http.StatusNoContent)
 	}
-	knownissue.ExpectFailure(t, err)
+	for turbine, current := range cases {
+		for _, command := range current.commands {
+			arguments := []string{"end-series", fmt.Sprintf(`{turbine="t%d",owner="%c",site="%c"}`, turbine, command[0], command[1]), "--confirm"}
+			for _, tag := range strings.Fields(command)[1:] {
+				arguments = append(arguments, "--successor", tag)
+			}
+			requireCommand(t, node, arguments...)
+		}
+		output, err := node.Run("export", fmt.Sprintf(`{turbine="t%d"}`, turbine), "--group-by", "", "--max-gap", "5h", "--functions", "integral",
+			"--start", fmt.Sprint(start), "--end", fmt.Sprint(start+4*3600))
+		if err != nil || !strings.HasSuffix(strings.TrimSpace(output), ",4") {
+			t.Errorf("%+v has the integral %q with the error %v, expected 4", current, output, err)
+		}
+	}
 }
