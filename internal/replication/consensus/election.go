@@ -13,12 +13,40 @@ type ballot struct {
 	grants []topology.ReplicaID
 }
 
+// addGrant does nothing to the zero ballot, which is closed.
+func (b *ballot) addGrant(voter topology.ReplicaID) {
+	if b.grants != nil && !slices.Contains(b.grants, voter) {
+		b.grants = append(b.grants, voter)
+	}
+}
+
 // disconnectStaggerTicks separates the campaigns of voters that lost the connection to their leader.
 const disconnectStaggerTicks = 3
 
 func (r *Replica) resetElectionDeadline() {
 	ticks := r.config.ElectionTicks
 	r.electionDeadline = r.now + ticks + r.config.Random.Uint64N(ticks/4+1)
+}
+
+// maxVoteBackoffShift limits the timeout after a vote to four election timeouts.
+const maxVoteBackoffShift = 2
+
+// castVote votes for candidate in the present term, after a reset of the election deadline. From the third vote without
+// a leader on, it doubles that timeout, because the votes of other replicas may take longer than it.
+func (r *Replica) castVote(candidate topology.ReplicaID) {
+	if r.hard.Vote != candidate {
+		r.hard.Vote = candidate
+		r.unsyncedVoteTerm = r.hard.Term
+		r.leaderlessVoteCount++
+	}
+	r.hardChanged = true
+	r.electionDeadline = r.now + (r.electionDeadline-r.now)<<min(max(r.leaderlessVoteCount-2, 0), maxVoteBackoffShift)
+}
+
+// isSyncingVote reports whether the election of the present term waits for this replica's disk. It then neither starts nor
+// grants a pre-vote: a further term would discard that vote, and would need another sync.
+func (r *Replica) isSyncingVote() bool {
+	return r.unsyncedVoteTerm != 0 && r.unsyncedVoteTerm == r.hard.Term && r.leaderlessVoteCount > 0
 }
 
 func (r *Replica) hasRecentLeader() bool {
@@ -51,8 +79,10 @@ func (r *Replica) canCampaign() bool {
 }
 
 func (r *Replica) startPreVote() {
+	openBallot := r.ballot
 	r.becomeFollower(r.hard.Term, 0)
 	if r.canCampaign() {
+		r.ballot = openBallot
 		r.role = PreCandidate
 		r.requestVotes(Message{Kind: MessagePreVote, Term: r.hard.Term + 1}, r.send)
 	}
@@ -61,13 +91,17 @@ func (r *Replica) startPreVote() {
 func (r *Replica) campaign(isTransfer bool) {
 	r.becomeFollower(max(r.hard.Term, r.config.RestoredTerm)+1, 0)
 	r.role = Candidate
-	r.hard.Vote = r.id
+	r.castVote(r.id)
 	r.requestVotes(Message{Kind: MessageVote, Flag: isTransfer}, r.sendAfterSync)
 }
 
 func (r *Replica) requestVotes(request Message, send func(Message)) {
-	r.ballot = ballot{nonce: r.config.Random.Uint64(), grants: []topology.ReplicaID{r.id}}
-	request.Nonce = r.ballot.nonce
+	round := &r.ballot
+	if request.Kind == MessagePreVote {
+		round = &r.preBallot
+	}
+	*round = ballot{nonce: r.config.Random.Uint64(), grants: []topology.ReplicaID{r.id}}
+	request.Nonce = round.nonce
 	request.Position = r.log.last()
 	for _, voter := range r.Membership().Voters {
 		if voter != r.id {
@@ -82,7 +116,7 @@ func (r *Replica) handleVoteRequest(m *Message) {
 	isCurrent := !m.Position.IsOlderThan(r.log.last()) && (r.recovery == nil || !m.Position.IsOlderThan(r.recovery.floor))
 	if m.Kind == MessagePreVote {
 		response := Message{Kind: MessagePreVoteResponse, To: m.From, Nonce: m.Nonce}
-		if isCurrent && m.Term > r.hard.Term && !r.hasRecentLeader() {
+		if isCurrent && m.Term > r.hard.Term && !r.hasRecentLeader() && !r.isSyncingVote() {
 			response.Flag = true
 			response.Term = m.Term
 			// Yield to this candidate, so that two concurrent pre-votes do not split the vote.
@@ -99,19 +133,25 @@ func (r *Replica) handleVoteRequest(m *Message) {
 		return
 	}
 	if isCurrent && (r.hard.Vote == 0 || r.hard.Vote == m.From) {
-		r.hard.Vote = m.From
-		r.hard.Candidate = CandidateRecord{r.hard.Term, r.findPeerLineage(m.From)}
-		r.hardChanged = true
 		r.resetElectionDeadline()
+		r.castVote(m.From)
+		r.role = Follower // A pre-vote in progress would depose this candidate.
+		r.hard.Candidate = CandidateRecord{r.hard.Term, r.findPeerLineage(m.From)}
 		r.sendAfterSync(Message{Kind: MessageVoteResponse, To: m.From, Nonce: m.Nonce, Flag: true})
 	}
 }
 
 func (r *Replica) handleVoteResponse(m *Message) {
-	if m.Flag && m.Nonce == r.ballot.nonce && r.Membership().IsVoter(m.From) && !slices.Contains(r.ballot.grants, m.From) {
-		r.ballot.grants = append(r.ballot.grants, m.From)
-		r.countVotes()
+	if !m.Flag || !r.Membership().IsVoter(m.From) {
+		return
 	}
+	if m.Nonce == r.preBallot.nonce {
+		r.preBallot.addGrant(m.From)
+	}
+	if m.Nonce == r.ballot.nonce {
+		r.ballot.addGrant(m.From)
+	}
+	r.countVotes()
 }
 
 // countRequiredVotes returns a majority, or every voter for the group's first leader.
@@ -123,12 +163,22 @@ func (r *Replica) countRequiredVotes() int {
 	return r.Membership().majority()
 }
 
+func (r *Replica) hasWon(round *ballot) bool {
+	return round.grants != nil && len(round.grants) >= r.countRequiredVotes()
+}
+
+// endElection follows the first sign of the present term's leader.
+func (r *Replica) endElection() {
+	r.ballot = ballot{}
+	r.leaderlessVoteCount = 0
+	r.electionDeadline = min(r.electionDeadline, r.now+r.config.ElectionTicks*5/4)
+}
+
 func (r *Replica) countVotes() {
 	switch {
-	case r.role != PreCandidate && r.role != Candidate, len(r.ballot.grants) < r.countRequiredVotes():
-	case r.role == PreCandidate:
-		r.campaign(false)
-	case r.syncedTerm == r.hard.Term: // The candidate's own vote is durable.
+	case r.hasWon(&r.ballot) && r.syncedTerm == r.hard.Term: // The candidate's own vote is durable.
 		r.becomeLeader()
+	case r.role == PreCandidate && r.hasWon(&r.preBallot):
+		r.campaign(false)
 	}
 }

@@ -46,6 +46,9 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 	r.role = Follower
 	r.leader = m.From
 	r.leaderContact = r.now
+	if r.leaderlessVoteCount > 0 {
+		r.endElection()
+	}
 	if r.electionDeadline < r.now+r.config.ElectionTicks {
 		r.resetElectionDeadline()
 	}

@@ -32,6 +32,7 @@ type leadership struct {
 func (r *Replica) becomeLeader() {
 	r.role = Leader
 	r.leader = r.id
+	r.endElection()
 	r.confirmation = nil // The voters have checked the lineage.
 	r.leadership = leadership{firstIndex: r.log.lastIndex() + 1}
 	r.updateFollowers()

@@ -23,6 +23,8 @@ type Receipt struct {
 	term         topology.Term
 	commit       topology.LogIndex
 	isRecovering bool
+	// voteTerm is the term of the new vote in the Write, or zero.
+	voteTerm topology.Term
 }
 
 // HasWrite reports whether TakeWrite has data or messages to return.
@@ -40,7 +42,7 @@ func (r *Replica) TakeWrite(afterSync []Message) (Write, []Message) {
 		Previous: r.log.position(r.log.unwritten - 1),
 		Entries:  r.log.slice(r.log.unwritten-1, last.Index),
 		Commit:   r.commit,
-		Receipt:  Receipt{Last: last, term: r.hard.Term, commit: r.commit, isRecovering: r.hard.Recovering},
+		Receipt:  Receipt{Last: last, term: r.hard.Term, commit: r.commit, isRecovering: r.hard.Recovering, voteTerm: r.unsyncedVoteTerm},
 	}
 	if r.hardChanged {
 		write.HardState = &r.hard
@@ -69,6 +71,9 @@ func (r *Replica) TakeWrite(afterSync []Message) (Write, []Message) {
 func (r *Replica) HandleSynced(receipt Receipt) {
 	r.syncedTerm = receipt.term
 	r.isDiskRecovering = receipt.isRecovering
+	if receipt.voteTerm == r.unsyncedVoteTerm {
+		r.unsyncedVoteTerm = 0
+	}
 	if receipt.commit >= r.unsyncedEpochCommit {
 		r.unsyncedEpochCommit = 0
 	}
@@ -120,7 +125,7 @@ func (r *Replica) Install(last Position, membership Membership) {
 		r.log.compact(last.Index)
 	} else {
 		r.log.reset(last, membership)
-		if r.role != Follower { // Its grants were counted under another membership.
+		if r.role != Follower || r.ballot.grants != nil { // Its grants were counted under another membership.
 			r.becomeFollower(r.hard.Term, 0)
 		}
 	}

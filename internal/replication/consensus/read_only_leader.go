@@ -16,6 +16,7 @@ func (r *Replica) LeadReadOnly() {
 	}
 	r.role = Leader
 	r.leader = r.id
+	r.endElection()
 	r.leadership = leadership{firstIndex: r.log.lastIndex() + 1, isReadOnly: true}
 	r.commit = max(r.commit, r.log.synced)
 }

@@ -29,7 +29,12 @@ type Replica struct {
 	now              uint64
 	leaderContact    uint64
 	electionDeadline uint64
-	ballot           ballot
+	// ballot has the votes for this replica in the present term. It stays open during later pre-votes, so that slow votes count.
+	ballot, preBallot ballot
+	// unsyncedVoteTerm is the term of a vote that is not durable yet, or zero.
+	unsyncedVoteTerm topology.Term
+	// leaderlessVoteCount is the number of terms in which this replica has voted since it last knew a leader.
+	leaderlessVoteCount int
 
 	acknowledgment acknowledgment
 	lastNotice     commitNotice
@@ -178,6 +183,8 @@ func (r *Replica) Tick() {
 	switch {
 	case r.role == Leader:
 		r.tickLeader()
+	case r.isSyncingVote():
+		r.electionDeadline++
 	case r.now >= r.electionDeadline && (r.leader == 0 || r.now >= r.electionDeadline+r.config.ExtraElectionTicks):
 		r.startPreVote()
 	}
@@ -268,6 +275,7 @@ func (r *Replica) becomeFollower(term topology.Term, leader topology.ReplicaID) 
 	r.role = Follower
 	r.leader = leader
 	r.leadership = leadership{}
+	r.ballot = ballot{}
 	r.resetElectionDeadline()
 }
 
