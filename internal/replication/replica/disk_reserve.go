@@ -18,6 +18,9 @@ const (
 	// Log entries, manifests and the segments of tombstones get HostOptions.ControlBytes, plus a share of it for each replica.
 	defaultControlBytes   = 1 << 20
 	replicaControlDivisor = 32
+	// The files of the log and the cluster map get controlFileCount inodes, and each replica those of a segment and a manifest.
+	controlFileCount = 16
+	replicaFileCount = 2
 	// The space for a rewrite is at most the stored bytes over rewriteReserveDivisor, so that most of a small disk stays usable.
 	rewriteReserveDivisor = 4
 	reserveMarginDivisor  = 32
@@ -50,6 +53,7 @@ func ComputeIdleDiskDemand(controlBytes int64, replicaCount int, storedBytes, la
 	return diskspace.Demand{
 		ControlBytes: controlBytes + controlBytes/replicaControlDivisor*int64(replicaCount),
 		RewriteBytes: min(largestBytes, storedBytes/rewriteReserveDivisor),
+		FileCount:    controlFileCount + replicaFileCount*int64(replicaCount),
 	}
 }
 

@@ -43,6 +43,7 @@ type Demand struct {
 	FlushBytes   int64 // The segments of the batches that were accepted.
 	RewriteBytes int64 // The output of one rewrite.
 	MarginBytes  int64 // The batches that leaders accept before they learn of a measurement.
+	FileCount    int64 // The inodes of the files of control records and flushes.
 	// IsFlushBlocked means that a flush keeps failing for lack of space. Only a rewrite can end that, so it need not leave FlushBytes.
 	IsFlushBlocked bool
 }
@@ -85,6 +86,8 @@ type Allocator struct {
 	// Several could each take a part of that space, and all fail.
 	growing [priorityCount]*Reservation
 	spare   SpareBytes
+	// inodeShortage is the result of CheckInodes.
+	inodeShortage error
 }
 
 // NewAllocator returns the allocator of the volume of directory, with a Demand of zero. It does no I/O.
@@ -123,12 +126,17 @@ func (a *Allocator) measureAndLock() {
 	if err != nil {
 		freeBytes = unlimitedBytes
 	}
+	freeInodeCount := a.ballast.inodes.countFreeInodes()
 	a.mutex.Lock()
+	a.inodeShortage = a.demand.checkInodes(freeInodeCount)
 	freeBytes = min(freeBytes, unlimitedBytes) + min(ballastBytes, a.demand.computeBallastBytes())
 	// The measurement may have missed the writes that ended during it.
 	freeBytes -= a.reservedBytes + a.writtenBytes - earlierWrittenBytes
 	for priority := range priorityCount {
 		a.spare[priority] = freeBytes - a.demand.Headroom(priority)
+		if a.inodeShortage != nil && priority >= Backlog {
+			a.spare[priority] = min(a.spare[priority], -1)
+		}
 	}
 }
 
@@ -175,6 +183,9 @@ func (r *Reservation) require(sizeBytes int64, isGrowth bool) error {
 	defer a.mutex.Unlock()
 	addedBytes := max(sizeBytes-r.remainingBytes, 0)
 	r.neededBytes += addedBytes
+	if a.inodeShortage != nil && r.priority >= Backlog {
+		return a.inodeShortage
+	}
 	if addedBytes > a.spare[r.priority] {
 		return fmt.Errorf("%w: a job lacks %d bytes, because it must leave %d free for more urgent writes",
 			syscall.ENOSPC, addedBytes-a.spare[r.priority], a.demand.Headroom(r.priority))

@@ -1,6 +1,7 @@
 package diskspace
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -18,6 +19,8 @@ const (
 	maxFlushBallastBytes = 256 << 20
 	// metadataBytes covers the blocks that a file system needs for a name, or for a write besides its data.
 	metadataBytes = 16 << 10
+	// maxFillBytes limits the time for which one resize writes to a file system that cannot allocate space in advance.
+	maxFillBytes = 8 << 20
 )
 
 func (d Demand) computeBallastBytes() int64 {
@@ -31,10 +34,16 @@ type ballast struct {
 	path       string
 	mutex      sync.Mutex // Held while the file's size changes.
 	sizeBytes  atomic.Int64
+	inodes     inodeBallast
+	// shortages gets a value when a write finds the volume full.
+	shortages chan struct{}
 }
 
 func newBallast(fileSystem vfs.FS, directory string) ballast {
-	return ballast{fileSystem: fileSystem, path: filepath.Join(directory, BallastName)}
+	return ballast{
+		fileSystem: fileSystem, path: filepath.Join(directory, BallastName),
+		inodes: inodeBallast{fileSystem: fileSystem, volumePath: directory}, shortages: make(chan struct{}, 1),
+	}
 }
 
 // resize gives the file the size that chooseSize returns for its present one, and reports whether it has shrunk.
@@ -65,19 +74,46 @@ func (b *ballast) resize(chooseSize func(sizeBytes int64) int64) (hasShrunk bool
 		err = errors.Join(file.Truncate(newBytes), file.Sync())
 		return err == nil, err
 	case newBytes > oldBytes:
-		if err = vfs.Allocate(file, newBytes); err == nil {
+		if err = vfs.Allocate(file, newBytes); errors.Is(err, errors.ErrUnsupported) {
+			newBytes = min(newBytes, oldBytes+maxFillBytes)
+			err = fillFile(file, oldBytes, newBytes)
+		}
+		if err == nil {
 			b.sizeBytes.Store(newBytes)
 		}
 	}
 	return false, err
 }
 
+// fillFile extends file from oldBytes to newBytes with random data, which no file system can compress or deduplicate.
+func fillFile(file vfs.File, oldBytes, newBytes int64) error {
+	if err := file.Truncate(oldBytes); err != nil { // A failed allocation may have left a hole.
+		return err
+	}
+	data := make([]byte, min(newBytes-oldBytes, 256<<10))
+	for offset := oldBytes; offset < newBytes; offset += int64(len(data)) {
+		rand.Read(data)
+		if _, err := file.WriteAt(data[:min(newBytes-offset, int64(len(data)))], offset); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
 // runWithSpace repeats operation, which needs sizeBytes, for as long as it finds the volume full and the ballast can shrink.
+// A sizeBytes of 0 stands for a new name, which may lack an inode instead.
 func (b *ballast) runWithSpace(sizeBytes int64, operation func() error) error {
 	for {
 		err := operation()
 		if err == nil || !errors.Is(err, syscall.ENOSPC) {
 			return err
+		}
+		select {
+		case b.shortages <- struct{}{}:
+		default:
+		}
+		if sizeBytes == 0 && b.inodes.releaseInode() {
+			continue
 		}
 		hasShrunk, _ := b.resize(func(oldBytes int64) int64 { return max(oldBytes-sizeBytes-metadataBytes, 0) })
 		if !hasShrunk {
@@ -111,8 +147,11 @@ func (a *Allocator) ResizeBallast() error {
 		}
 		return sizeBytes
 	})
-	return err
+	return errors.Join(err, a.ballast.inodes.refill(demand.FileCount))
 }
+
+// WatchShortages returns the channel that has a value once a write has found the volume full. It is for one receiver, which should measure at once.
+func (a *Allocator) WatchShortages() <-chan struct{} { return a.ballast.shortages }
 
 // FS returns the allocator's file system, in which a write that finds the volume full takes its space from the ballast.
 // Reservation.Track withdraws that from the files of priorities below Reclaim.

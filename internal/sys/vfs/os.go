@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -91,6 +92,25 @@ func (osFS) FreeBytes(directory string) (int64, error) {
 		return 0, &fs.PathError{Op: "statfs", Path: directory, Err: errors.ErrUnsupported}
 	}
 	return int64(status.Bavail * uint64(status.Bsize)), nil
+}
+
+// UnlimitedInodes is the result of CountFreeInodes for a volume that has no limit, or cannot be measured.
+const UnlimitedInodes = math.MaxInt64
+
+// CountFreeInodes returns the number of files that can still be created on the volume of directory.
+func CountFreeInodes(system FS, directory string) int64 {
+	if counter, canCount := system.(interface{ CountFreeInodes(directory string) int64 }); canCount {
+		return counter.CountFreeInodes(directory)
+	}
+	return UnlimitedInodes
+}
+
+func (osFS) CountFreeInodes(directory string) int64 {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil || status.Files == 0 { // As on btrfs.
+		return UnlimitedInodes
+	}
+	return int64(min(status.Ffree, UnlimitedInodes))
 }
 
 // IsSameVolume reports whether two paths exist on one volume of OS.

@@ -77,12 +77,18 @@ func StartReadahead(file File, offset, length int64) {
 }
 
 // Allocate extends file to sizeBytes, and takes that space from its volume.
+// The error matches errors.ErrUnsupported if the file system cannot do that.
 func Allocate(file File, sizeBytes int64) error {
 	opened, isOS := file.(osFile)
 	if !isOS {
 		return file.Truncate(sizeBytes)
 	}
-	if err := unix.Fallocate(int(opened.Fd()), 0, 0, sizeBytes); err != nil {
+	err := unix.Fallocate(int(opened.Fd()), 0, 0, sizeBytes)
+	var status unix.Stat_t
+	if err == nil && unix.Fstat(int(opened.Fd()), &status) == nil && status.Blocks*512 < sizeBytes { // ZFS only checks the free space.
+		err = errors.ErrUnsupported
+	}
+	if err != nil {
 		return &fs.PathError{Op: "fallocate", Path: opened.Name(), Err: err}
 	}
 	return nil

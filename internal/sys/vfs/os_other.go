@@ -2,7 +2,10 @@
 
 package vfs
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 // OpenDirect uses the page cache, because O_DIRECT is not portable.
 func (osFS) OpenDirect(path string) (File, error) { return openFile(path, os.O_WRONLY|os.O_CREATE) }
@@ -15,11 +18,5 @@ func bypassPageCache(File) bool { return false }
 // StartReadahead does nothing, because the hint is not portable.
 func StartReadahead(File, int64, int64) {}
 
-// Allocate extends file to sizeBytes, and takes that space from its volume.
-func Allocate(file File, sizeBytes int64) error {
-	oldBytes, err := file.Size()
-	if err == nil && oldBytes < sizeBytes {
-		_, err = file.WriteAt(make([]byte, sizeBytes-oldBytes), oldBytes)
-	}
-	return err
-}
+// Allocate returns errors.ErrUnsupported, because fallocate is not portable.
+func Allocate(File, int64) error { return errors.ErrUnsupported }

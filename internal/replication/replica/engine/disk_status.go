@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
@@ -13,11 +14,13 @@ const maxFillBytesPerSecond = 1 << 30
 // DiskStatus returns the present failures of the node's disk.
 func (e *Engine) DiskStatus() (status replica.DiskStatus) {
 	e.update(func() { status = e.host.DiskStatus() })
+	status.MergeFailure = cmp.Or(e.disk.CheckInodes(), status.MergeFailure)
 	return status
 }
 
 // pollFreeSpace measures the node's volume until Stop: once per second, and up to once per tick near the reserve.
-func (e *Engine) pollFreeSpace(disk *diskspace.Allocator) {
+func (e *Engine) pollFreeSpace() {
+	disk := e.disk
 	var ballastTime time.Time
 	for {
 		var demand diskspace.Demand
@@ -35,8 +38,10 @@ func (e *Engine) pollFreeSpace(disk *diskspace.Allocator) {
 		e.update(func() { e.host.RecordSpareBytes(spare) })
 		spareBytes := spare[diskspace.Batch]
 		interval := time.Second * time.Duration(min(max(spareBytes, 0), maxFillBytesPerSecond)) / maxFillBytesPerSecond
+		time.Sleep(replica.TickInterval)
 		select {
-		case <-time.After(max(interval, replica.TickInterval)):
+		case <-time.After(interval - replica.TickInterval):
+		case <-disk.WatchShortages(): // Another program has filled the volume, and further batches would use up the ballast.
 		case <-e.stopped:
 			return
 		}

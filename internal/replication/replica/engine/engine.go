@@ -94,6 +94,7 @@ type Engine struct {
 	logger        *slog.Logger
 	readPlacement func(context.Context, bool) (replica.PlacementLookup, error)
 	shared        *store.Shared
+	disk          *diskspace.Allocator
 	jobs          sync.WaitGroup
 	stopped       chan struct{}
 
@@ -123,6 +124,7 @@ func Start(config Config) (*Engine, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
+		disk: config.Disk,
 		shared: store.NewShared(store.SharedOptions{
 			Memory: config.Memory, Queue: config.Queue, Now: config.Now, MonotonicNow: time.Now, GetTimeBounds: config.GetTimeBounds, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
 			MaxOpenFiles: computeMaxOpenFiles(), Disk: config.Disk, HasCompleteOmissions: config.HasCompleteOmissions,
@@ -169,7 +171,7 @@ func Start(config Config) (*Engine, error) {
 	config.Transport.Handle(callPath, http.HandlerFunc(e.serveCall))
 	config.Transport.SetReceiver((*engineEnvironment)(e))
 	e.jobs.Go(e.serveAlarms)
-	e.jobs.Go(func() { e.pollFreeSpace(config.Disk) })
+	e.jobs.Go(e.pollFreeSpace)
 	return e, nil
 }
 
