@@ -6,7 +6,7 @@
 |---|---|---|---|
 | Queries failed for over 20 s after the store's return | A query's refused read canceled its other read, the breaker's probe | The probe is a separate read that outlives its caller | `TestProbeOutlivesItsCanceledRead` |
 | A query got its 503 after 81 s | Each retry became the probe, took 6 s, and renewed the retry timeout | A read waits at most 0.5 s for a probe. The 503 comes after 27 s: one slow attempt on each replica | `TestBreakerRefusesReadsDuringAnOutage` |
-| One object with status 500 failed the queries of others | The breaker knew only the whole store | It also records failures by object, with separate probes | `TestUnreadableObjectRefusesOnlyItsOwnReads` |
+| One object with status 500 failed the queries of others | The breaker knew only the whole store | It also records failures by object, with [separate probes](unreadable-object-overloads-long-queries.md) | `TestUnreadableObjectRefusesOnlyItsOwnReads` |
 | `status` was healthy during an outage | It reported only jobs | A failed read makes the scrub probe that object, and the status reports that job's failure | `TestFailedReadShowsInTheStatusUntilTheStoreReturns` |
 | A store that answers after 2.5 s was unreadable | Three attempts of 2 s | Attempts of 2 s and 4 s. A slow probe raises the timeout, up to 15 s, and fast reads lower it | `TestBucketReadOutlastsASlowStore`, `TestReadTimeoutFollowsTheLatencyOfProbes` |
 | No upload ended at 70 kB/s | The stall timer saw the producer, and a whole part is buffered after it | The connection's progress resets it, and `TCP_NOTSENT_LOWAT` keeps the kernel from buffering the part again | `TestUploadReportsProgressWithinAPart` |

@@ -26,6 +26,9 @@ const (
 	maxOwnReadingShards = 8
 	// defaultRetryTimeout is how long a shard is retried after its first failure. It spans an election.
 	defaultRetryTimeout = 5 * time.Second
+	// objectRetryTimeout replaces it once tiered data has failed on all replicas, each of which has retried its read already.
+	// It spans two probes of the object store. Longer retries would fill the memory for queries while dashboards repeat that query.
+	objectRetryTimeout = time.Second
 	// maxRenewals bounds the new retry timeouts of a shard that fails each time without delivering anything new.
 	maxRenewals = 12
 	// fallbackCycle is the number of attempts in which a follower read without a leader asks three replicas, and the leader again.
@@ -64,12 +67,14 @@ type coordinator struct {
 // attempt is one try at some shards.
 type attempt struct {
 	plan.Assignment
-	maySpread     bool // Any replica may answer; see spreadOverReplicas.
-	failureCount  int
-	deadline      time.Time // Set at the first failure.
-	renewalCount  int       // Of deadline.
-	fallbackCount int       // The attempts of a follower read since its first at the leader.
-	resumed       *cursor   // Nil unless the attempt continues the streaming cursor of its one shard.
+	maySpread    bool // Any replica may answer; see spreadOverReplicas.
+	failureCount int
+	deadline     time.Time // Set at the first failure.
+	renewalCount int       // Of deadline.
+	// objectDeadline, unless zero, ends the retries of tiered data that has failed on all replicas. It is never renewed.
+	objectDeadline time.Time
+	fallbackCount  int     // The attempts of a follower read since its first at the leader.
+	resumed        *cursor // Nil unless the attempt continues the streaming cursor of its one shard.
 }
 
 // renewDeadline starts the retry timeout again after an attempt that has done some work. If that has not advanced the answer, it counts against maxRenewals.

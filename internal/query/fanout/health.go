@@ -87,6 +87,15 @@ func (h *healthTable) isAvoided(node topology.NodeID) bool {
 	return time.Now().Before(h.getAvoidanceEnd(node))
 }
 
+// isDamagedOnAll reports whether the replica of shard on each of nodes has a faultDamage.
+func (h *healthTable) isDamagedOnAll(nodes []topology.NodeID, shard topology.ShardID) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool {
+		return time.Now().After(h.endTimes[fault{kind: faultDamage, node: node, shard: shard}])
+	})
+}
+
 // chooseLeastAvoided returns the one of nodes whose avoidance ends first.
 func (h *healthTable) chooseLeastAvoided(nodes []topology.NodeID) topology.NodeID {
 	return slices.MinFunc(nodes, func(left, right topology.NodeID) int {

@@ -71,3 +71,36 @@ func TestNewDamageRenewsTheRetryTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestRetriesEndSoonAfterAnObjectHasFailedOnAllReplicas(t *testing.T) {
+	for name, test := range map[string]struct {
+		cause          error
+		failingNodes   []topology.NodeID
+		expectsFailure bool
+	}{
+		"object on all replicas": {store.ErrObject, []topology.NodeID{1, 2, 3}, true},
+		"object on two replicas": {store.ErrObject, []topology.NodeID{1, 2}, false},
+		"damage on all replicas": {store.ErrCorruption, []topology.NodeID{1, 2, 3}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &Dispatcher{RetryTimeout: defaultRetryTimeout, retries: prometheus.NewCounter(prometheus.CounterOpts{})}
+			d.Config.Placement = func(topology.ShardID) []topology.NodeID { return []topology.NodeID{1, 2, 3} }
+			reportFailure := func(node topology.NodeID, objectDeadline time.Time) error {
+				ctx, cancel := context.WithCancelCause(t.Context())
+				defer cancel(nil) // It ends the retry during its backoff.
+				s := &stream{coordinator: &coordinator{dispatcher: d, plan: &plan.Plan{}, ctx: ctx, cancel: cancel}, node: node}
+				s.Shards, s.objectDeadline = []topology.ShardID{0}, objectDeadline
+				s.retryUndeliveredShards(plan.ReportDamagedShard(0, test.cause), 0)
+				return context.Cause(ctx)
+			}
+			for _, node := range test.failingNodes {
+				if err := reportFailure(node, time.Time{}); err != nil {
+					t.Errorf("%s: the first failure of node %d gave the error %v, expected a retry", name, node, err)
+				}
+			}
+			if err := reportFailure(1, time.Now().Add(-time.Nanosecond)); errors.Is(err, plan.ErrUnavailable) != test.expectsFailure {
+				t.Errorf("%s: a failure after objectDeadline gave the error %v, expected ErrUnavailable: %t", name, err, test.expectsFailure)
+			}
+		})
+	}
+}

@@ -202,6 +202,7 @@ func (s *stream) finishAnswer() error {
 // retryUndeliveredShards continues an answer that has failed with cause after the time elapsed.
 func (s *stream) retryUndeliveredShards(cause error, elapsed time.Duration) {
 	isNewDamage := s.dispatcher.health.recordFailure(s.node, cause)
+	objectShard, isObjectFailure := plan.FindShardOfFailedObject(cause)
 	cause = fmt.Errorf("node %d: %w", s.node, cause)
 	next := s.attempt
 	next.Shards, next.Confirmed = slices.Clone(s.Shards), nil
@@ -227,6 +228,15 @@ func (s *stream) retryUndeliveredShards(cause error, elapsed time.Duration) {
 	s.cursors = slices.DeleteFunc(s.cursors, func(part *cursor) bool { return slices.Contains(resumable, part) }) // Their retries own them.
 	if s.hasHeader {
 		_ = s.recordReached(-len(next.Shards)-len(resumable), -s.matchedCount) // Lowering the count exceeds no limit.
+	}
+	switch {
+	case hasAdvanced || !isObjectFailure || !s.dispatcher.health.isDamagedOnAll(s.dispatcher.Config.Placement(objectShard), objectShard):
+		next.objectDeadline = time.Time{}
+	case next.objectDeadline.IsZero():
+		next.objectDeadline = time.Now().Add(objectRetryTimeout)
+	case time.Now().After(next.objectDeadline) && s.relay == nil:
+		s.cancel(fmt.Errorf("%w: no replica of shard %d can read its tiered data: %s", plan.ErrUnavailable, objectShard, cause.Error()))
+		return
 	}
 	if hasAdvanced || isNewDamage || s.hasHeader && elapsed >= s.dispatcher.RetryTimeout/5 {
 		next.renewDeadline(s.dispatcher.RetryTimeout, hasAdvanced)

@@ -69,10 +69,15 @@ func ReportDamagedShard(shard topology.ShardID, err error) error {
 
 // FindDamagedShard returns the shard that ReportDamagedShard has named in err, on any node.
 func FindDamagedShard(err error) (shard topology.ShardID, isFound bool) {
-	_, scanErr := fmt.Sscanf(err.Error(), damagePrefix, &shard)
-	if scanErr != nil {
-		_, scanErr = fmt.Sscanf(err.Error(), objectPrefix, &shard)
+	if _, scanErr := fmt.Sscanf(err.Error(), damagePrefix, &shard); scanErr != nil {
+		return FindShardOfFailedObject(err)
 	}
+	return shard, true
+}
+
+// FindShardOfFailedObject is FindDamagedShard for failures to read tiered data only.
+func FindShardOfFailedObject(err error) (shard topology.ShardID, isFound bool) {
+	_, scanErr := fmt.Sscanf(err.Error(), objectPrefix, &shard)
 	return shard, scanErr == nil
 }
 

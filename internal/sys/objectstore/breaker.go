@@ -11,8 +11,9 @@ import (
 const (
 	// probeInterval is the least time between two probes for one failure, and the longest time for which a read waits for a probe.
 	probeInterval = 500 * time.Millisecond
-	// failureLifetime is how long a failure lasts after the last read that it has refused.
-	failureLifetime = 10 * time.Second
+	// failureLifetime is how long a failure lasts after the last read that it has refused. It is long, since a read that finds the failure
+	// again waits for its whole timeout, while a failure that has ended costs one probe.
+	failureLifetime = 10 * time.Minute
 )
 
 // breaker fails reads quickly while their store is down or their object is unreadable, so that waiting queries do not take the slots of
@@ -38,6 +39,8 @@ type failure struct {
 	expiryTime time.Time
 	probeTime  time.Time     // The start of the last probe.
 	probeDone  chan struct{} // Nil unless that probe is running.
+	// isPolled is set if that probe has closely followed another, so that the failure is known to be recent.
+	isPolled bool
 }
 
 func (f *failure) isActive() bool { return f != nil && time.Now().Before(f.expiryTime) }
@@ -52,7 +55,8 @@ func (b *breaker) admit(ctx context.Context, url string, runProbe func() error) 
 			return b.successCount, nil
 		}
 	}
-	if probed := b.startProbeLocked(refusing, url, runProbe); probed.probeDone != nil {
+	// A waiting read holds its query's buffers, so only one waits for a failure that is known to be recent.
+	if probed, isNewProbe := b.startProbeLocked(refusing, url, runProbe); probed.probeDone != nil && (isNewProbe || !probed.isPolled) {
 		done, timeout := probed.probeDone, time.After(time.Until(probed.probeTime.Add(probeInterval)))
 		b.mutex.Unlock()
 		select {
@@ -76,16 +80,17 @@ func (b *breaker) checkLocked(url string) error {
 }
 
 // startProbeLocked starts a probe if one is due, and returns the failure that it belongs to.
-func (b *breaker) startProbeLocked(probed *failure, url string, runProbe func() error) *failure {
+func (b *breaker) startProbeLocked(probed *failure, url string, runProbe func() error) (_ *failure, isNewProbe bool) {
 	now := time.Now()
 	probed.expiryTime = now.Add(failureLifetime)
 	if probed != b.outage && b.outage.isActive() {
 		probed = &b.repeatedOutage
 	}
 	if now.Sub(probed.probeTime) < probeInterval || probed.probeDone != nil && !b.allowsOverlap {
-		return probed
+		return probed, false
 	}
 	done, successCount := make(chan struct{}), b.successCount
+	probed.isPolled = now.Sub(probed.probeTime) < 2*probeInterval
 	probed.probeTime, probed.probeDone = now, done
 	go func() {
 		defer close(done)
@@ -99,7 +104,7 @@ func (b *breaker) startProbeLocked(probed *failure, url string, runProbe func() 
 			b.recordLocked(url, successCount, err)
 		}
 	}()
-	return probed
+	return probed, true
 }
 
 // finish records the result of an admitted read that was not canceled. It takes nil if the store has answered.
@@ -111,9 +116,6 @@ func (b *breaker) finish(url string, successCount uint64, err error) {
 
 func (b *breaker) recordLocked(url string, successCount uint64, err error) {
 	if err == nil {
-		if b.outage != nil {
-			clear(b.objects)
-		}
 		delete(b.objects, url)
 		b.successCount, b.outage = b.successCount+1, nil
 		return

@@ -34,7 +34,7 @@ func TestBreakerRefusesReadsDuringAnOutage(t *testing.T) {
 		time.Sleep(probeInterval)
 		requireAdmission(t, &b, "e", nil, true)
 		for _, url := range []string{"a", "c", "d"} {
-			requireAdmission(t, &b, url, io.ErrNoProgress, true)
+			requireAdmission(t, &b, url, nil, true)
 		}
 		b.finish("a", b.successCount, io.ErrNoProgress)
 		time.Sleep(failureLifetime)
@@ -69,15 +69,39 @@ func TestUnreadableObjectRefusesOnlyItsOwnReads(t *testing.T) {
 		b.finish("bad", 0, io.ErrNoProgress)
 		requireAdmission(t, &b, "bad", io.ErrNoProgress, false)
 		requireAdmission(t, &b, "good", nil, true)
-		successCount := requireAdmission(t, &b, "bad", io.ErrNoProgress, true)
-		b.finish("good", successCount, nil)
-		b.finish("bad", successCount, io.ErrNoProgress)
 		for range 100 {
 			requireAdmission(t, &b, "bad", io.ErrNoProgress, false)
 			requireAdmission(t, &b, "good", io.ErrNoProgress, true)
 			time.Sleep(probeInterval)
 		}
 		requireAdmission(t, &b, "bad", nil, true)
+	})
+}
+
+// Each read that is admitted, or waits for a probe, holds the buffers of its query.
+func TestReadsOfAnUnreadableObjectDoNotAccumulate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := breaker{allowsOverlap: true}
+		b.finish("bad", 0, io.ErrNoProgress)
+		requireAdmission(t, &b, "good", nil, true)
+		time.Sleep(time.Minute) // The queries wait for other replicas meanwhile.
+		var waitingCount atomic.Int32
+		const readsPerProbe = 25
+		for index := range 10 * readsPerProbe {
+			go func() {
+				waitingCount.Add(1)
+				defer waitingCount.Add(-1)
+				if _, err := b.admit(t.Context(), "bad", func() error { time.Sleep(6 * time.Second); return io.ErrNoProgress }); err == nil {
+					t.Errorf("read %d was admitted", index)
+				}
+			}()
+			synctest.Wait()
+			if count := waitingCount.Load(); index >= readsPerProbe && count > 1 {
+				t.Errorf("%d reads wait after read %d, expected at most 1", count, index)
+			}
+			time.Sleep(probeInterval / readsPerProbe)
+		}
+		time.Sleep(6 * time.Second)
 	})
 }
 
@@ -104,7 +128,7 @@ func TestConcurrentReadsShareOneProbe(t *testing.T) {
 			}
 			close(release)
 			synctest.Wait()
-			requireAdmission(t, b, url+"failed", io.ErrNoProgress, true)
+			requireAdmission(t, b, url+"failed", nil, true)
 			requireAdmission(t, b, url+"other", io.ErrNoProgress, true)
 		})
 	}
