@@ -21,7 +21,15 @@ The node sends a hello to every member. If one runs an earlier release, it exits
 Otherwise it saves its map with the newest version. The existing checks then do the rest: no earlier release opens the directory, and both sides refuse each other's connections and calls.
 A member that was down at the hello is thus only cut off, which consensus tolerates. A node never lowers its version, so an older map from the log does not undo the raise.
 
-**Limit.** Take a node that missed the raise to 5, is upgraded, and reaches no peer at its start. It raises its copy, and stays cut off from peers of 0.5.0 until they are upgraded too.
+**The raise is provisional.** A node that has missed the raise to 5, and reaches no peer at its start, cannot tell that case from an upgrade of all nodes. In 0.6.0 it [stayed cut off](bugs/node-upgraded-alone-is-cut-off.md) from peers of 0.5.0.
+
+| Option | Result of reasoning |
+|---|---|
+| Wait until a member answers | The last surviving directory of an old cluster could not start, so neither be exported nor recovered by force |
+| Raise only to 5 | The first unsafe option above. The answer to a dial does not state a 0.5.0 peer's present version, so the node cannot refuse only those below 5 |
+| Exclude earlier releases, write version 5, and take the version of the next map that has a supported one | Chosen. The first controller of an upgraded cluster commits such a map, with the newest version |
+
+**Limit.** An emptied node that gets its first map from a node with a provisional version takes that version as final.
 
 ## The parser
 

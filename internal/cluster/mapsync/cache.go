@@ -29,6 +29,9 @@ type Cache struct {
 	// announced holds the peer addresses that nodes have announced and the map lacks so far.
 	announced   map[topology.NodeID]string
 	subscribers []func(*clustermap.Map)
+	// isFormatProvisional means that the map's format version is this node's own raise of one below topology.MinimumFormat. The cluster may
+	// have reached an earlier version meanwhile, so the raise excludes earlier releases, but the node writes only the minimum.
+	isFormatProvisional bool
 	// removalReason is set once removed is closed.
 	removalReason error
 	// staleNodes is keyed by peer address.
@@ -78,7 +81,7 @@ func (c *Cache) Load(checkStored func(*clustermap.Map) error) error {
 
 // Adopt durably makes the process the given node of Map. The cache must have no map yet.
 func (c *Cache) Adopt(node topology.NodeID, clusterMap *clustermap.Map) error {
-	self := identity{node, clusterMap}
+	self := identity{node: node, clusterMap: clusterMap}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, name := range []string{identityFileName, mapFileName} {
@@ -122,7 +125,11 @@ func (c *Cache) Install(next *clustermap.Map) {
 		close(c.removed)
 		return
 	}
-	c.replaceMapLocked(next.WithFormat(current.FormatVersion)) // The log's map may lack the raise of raiseUnsupportedFormat.
+	if c.isFormatProvisional && next.FormatVersion >= topology.MinimumFormat {
+		c.replaceMapLocked(next, false)
+		return
+	}
+	c.replaceMapLocked(next.WithFormat(current.FormatVersion), c.isFormatProvisional) // The log's map may lack the raise of raiseUnsupportedFormat.
 }
 
 func (c *Cache) InstallEncoded(encoded []byte) error {
@@ -134,16 +141,18 @@ func (c *Cache) InstallEncoded(encoded []byte) error {
 }
 
 // RaiseUnsupportedFormat raises the local copy of a map below topology.MinimumFormat to topology.NewestFormat.
+// The raise is provisional until a newer map with a supported version replaces it.
 func (c *Cache) RaiseUnsupportedFormat() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if current := c.Map(); current.FormatVersion < topology.MinimumFormat {
-		c.replaceMapLocked(current.WithFormat(topology.NewestFormat))
+		c.replaceMapLocked(current.WithFormat(topology.NewestFormat), true)
 	}
 }
 
 func (c *Cache) setIdentityLocked(self identity) {
 	c.local.Endpoint.SetIdentity(self.clusterMap.ClusterID, self.node)
+	c.isFormatProvisional = self.isFormatProvisional
 	c.publishLocked(self.clusterMap)
 }
 
@@ -158,7 +167,12 @@ func (c *Cache) publishLocked(next *clustermap.Map) {
 		delete(c.announced, node.ID)
 		c.local.Transport.SetAddress(node.ID, node.PeerAddress)
 	}
-	c.local.Transport.RaiseFormat(next.FormatVersion)
+	if c.isFormatProvisional {
+		c.local.Transport.SetProvisionalFormat(next.FormatVersion)
+	} else {
+		c.local.Transport.RaiseFormat(next.FormatVersion)
+		c.local.Transport.SetProvisionalFormat(0)
+	}
 	c.current.Store(next)
 	for _, observe := range c.subscribers {
 		observe(next)
@@ -166,20 +180,21 @@ func (c *Cache) publishLocked(next *clustermap.Map) {
 }
 
 // replaceMapLocked publishes next, and saves it in the background.
-func (c *Cache) replaceMapLocked(next *clustermap.Map) {
+func (c *Cache) replaceMapLocked(next *clustermap.Map, isFormatProvisional bool) {
 	current := c.Map()
 	// The files are only a cache: a node that restarts with an older map fetches the newer one.
-	encoded := identity{c.local.NodeID(), next}.encode()
+	encoded := identity{c.local.NodeID(), next, isFormatProvisional}.encode()
 	c.saver.save(mapFileName, encoded)
 	isFormatRaised := next.FormatVersion > current.FormatVersion
 	// An earlier release then finds no copy that it can read, and leaves the replicas alone.
 	// Damage to one copy must not bring back earlier tokens either.
-	if isFormatRaised || !maps.Equal(next.Records, current.Records) {
+	if isFormatRaised || isFormatProvisional != c.isFormatProvisional || !maps.Equal(next.Records, current.Records) {
 		c.saver.save(identityFileName, encoded)
 	}
 	if isFormatRaised {
 		c.local.Logger.Info("the cluster's format version was raised", "format_version", next.FormatVersion)
 	}
+	c.isFormatProvisional = isFormatProvisional
 	c.publishLocked(next)
 }
 

@@ -28,7 +28,7 @@ func (s *Syncer) ListAnnouncementAddresses(round int) []string {
 }
 
 func NewIdentity(node topology.NodeID, clusterMap *clustermap.Map) identity {
-	return identity{node, clusterMap}
+	return identity{node: node, clusterMap: clusterMap}
 }
 
 func (i identity) Write(fileSystem vfs.FS, directory, fileName string) error {

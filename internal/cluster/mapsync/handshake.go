@@ -107,6 +107,9 @@ func (s *Syncer) handleHandshake(_ context.Context, request HandshakeRequest) (H
 	reply.IsStale = s.cache.CheckStale() != nil
 	if request.ExpectsMap && isSameSide && request.MapVersion < current.Version {
 		reply.Map = current.Encoded()
+		if s.cache.isFormatProvisional && request.MapVersion > 0 { // A member must not take the raise for the cluster's.
+			reply.Map = slices.Concat([]byte{byte(topology.MinimumFormat - 1)}, reply.Map[1:])
+		}
 	}
 	return reply, nil
 }

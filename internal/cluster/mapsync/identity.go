@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -26,11 +27,23 @@ const (
 type identity struct {
 	node       topology.NodeID
 	clusterMap *clustermap.Map
+	// isFormatProvisional is that of Cache. It is stored as provisionalFormatFlag.
+	isFormatProvisional bool
 }
+
+const (
+	// formatOffset locates the map's first byte, which is its format version.
+	formatOffset = 8
+	// provisionalFormatFlag is set in that byte. Earlier releases take the result for a newer format.
+	provisionalFormatFlag = 0x80
+)
 
 func (i identity) encode() []byte {
 	encoded := binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(i.node))
 	encoded = append(encoded, i.clusterMap.Encoded()...)
+	if i.isFormatProvisional {
+		encoded[formatOffset] |= provisionalFormatFlag
+	}
 	binary.LittleEndian.PutUint32(encoded, crc32.ChecksumIEEE(encoded[4:]))
 	return encoded
 }
@@ -39,7 +52,12 @@ func decodeIdentity(encoded []byte) (identity, error) {
 	if len(encoded) < 8 || binary.LittleEndian.Uint32(encoded) != crc32.ChecksumIEEE(encoded[4:]) {
 		return identity{}, fmt.Errorf("checksum mismatch in %d bytes", len(encoded))
 	}
-	clusterMap, err := clustermap.Decode(encoded[8:])
+	encodedMap := slices.Clone(encoded[formatOffset:])
+	isFormatProvisional := len(encodedMap) > 0 && encodedMap[0]&provisionalFormatFlag != 0
+	if isFormatProvisional {
+		encodedMap[0] &^= provisionalFormatFlag
+	}
+	clusterMap, err := clustermap.Decode(encodedMap)
 	if err != nil {
 		return identity{}, err
 	}
@@ -47,7 +65,7 @@ func decodeIdentity(encoded []byte) (identity, error) {
 	if clusterMap.Node(node) == nil {
 		return identity{}, fmt.Errorf("cluster map lacks node ID %d", node)
 	}
-	return identity{node, clusterMap}, nil
+	return identity{node, clusterMap, isFormatProvisional}, nil
 }
 
 func (i identity) write(fileSystem vfs.FS, directory, fileName string) error {
@@ -57,7 +75,6 @@ func (i identity) write(fileSystem vfs.FS, directory, fileName string) error {
 // raiseStoredFormat gives the identity at path the format version of the encoded identity unsaved, if that is greater.
 // It overwrites only the first bytes, which works on a full disk, so that an earlier release still refuses the directory.
 func raiseStoredFormat(fileSystem vfs.FS, path string, unsaved []byte) error {
-	const formatOffset = 8
 	encoded, err := vfs.ReadFile(fileSystem, path)
 	if err != nil {
 		return err

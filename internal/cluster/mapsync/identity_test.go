@@ -16,7 +16,7 @@ import (
 )
 
 func TestIdentitySurvivesDamageToEitherFile(t *testing.T) {
-	expected := identity{2, placementtest.NewMap(3, 1, 1, 4)}
+	expected := identity{node: 2, clusterMap: placementtest.NewMap(3, 1, 1, 4)}
 	encoded := expected.encode()
 	for _, damagedName := range []string{identityFileName, mapFileName} {
 		for offset := range encoded {
@@ -52,7 +52,7 @@ func TestDamagedIdentityIsNotTakenForAnEmptyDirectory(t *testing.T) {
 
 func FuzzDecodeMap(f *testing.F) {
 	f.Add(placementtest.NewMap(3, 1, 1, 2).Encoded())
-	f.Add(identity{1, placementtest.NewMap(1, 1, 1, 1)}.encode())
+	f.Add(identity{node: 1, clusterMap: placementtest.NewMap(1, 1, 1, 1)}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_, _ = decodeIdentity(encoded)
 		if m, err := clustermap.Decode(encoded); err == nil && len(m.Placement()) != m.ShardCount+1 {
@@ -68,7 +68,7 @@ func TestDirectoryOfNewerFormatIsRefused(t *testing.T) {
 		clusterMap := placement.BuildFirstMap("cluster", []clustermap.Node{{Name: "a"}}, 1, "turbine")
 		clusterMap.FormatVersion = version
 		clusterMap.Encode()
-		err := (identity{1, clusterMap}).write(vfs.OS, directory, name)
+		err := (identity{node: 1, clusterMap: clusterMap}).write(vfs.OS, directory, name)
 		if err != nil {
 			t.Fatal(err)
 		}

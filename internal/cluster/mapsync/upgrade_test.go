@@ -2,7 +2,6 @@ package mapsync_test
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // storeMap gives the directories of machines a map with version, and returns it.
@@ -45,9 +43,6 @@ func TestMapBelowTheMinimumFormatIsRaisedAtTheStart(t *testing.T) {
 	machine.Start()
 	metadatatest.RequireOneCluster(t, machines[:1])
 	requireStoredFormat(machine, t, topology.NewestFormat)
-	if actual := machine.Agent.Format().Version(); actual != topology.NewestFormat {
-		t.Errorf("peers need format version %d, expected %d", actual, topology.NewestFormat)
-	}
 
 	// The metadata group may have committed a later map, which this node has missed.
 	later := placementtest.ExtendMap(stored, 1, 1)
@@ -114,14 +109,54 @@ func serveEarlierRelease(m *metadatatest.Machine, t *testing.T, clusterMap *clus
 }
 
 // The node has missed its cluster's raise to format 5, and starts while its peers of 0.5.0 do not answer.
-func TestKnownIssueNodeUpgradedAloneRaisesItsFormatPastItsPeers(t *testing.T) {
+func TestNodeUpgradedAloneAdoptsTheFormatOfItsCluster(t *testing.T) {
 	machines := metadatatest.NewMachines(t, 3)
-	storeMap(t, machines, 3)
-	machines[0].Start()
-	metadatatest.RequireOneCluster(t, machines[:1])
-	var result error
-	if actual := machines[0].Agent.Format().Version(); actual > topology.Format5 {
-		result = fmt.Errorf("the node requires format version %d of its peers, expected at most %d", actual, topology.Format5)
+	stored := storeMap(t, machines, 3)
+	machine := machines[0]
+	requireFormats := func(expectedWritten, expectedInMap topology.FormatVersion) {
+		t.Helper()
+		for range 2 { // Before and after a restart.
+			if written, inMap := machine.Agent.Format().Version(), machine.Agent.Map().FormatVersion; written != expectedWritten || inMap != expectedInMap {
+				t.Fatalf("the node writes format version %d and its map has %d, expected %d and %d", written, inMap, expectedWritten, expectedInMap)
+			}
+			machine.Agent.Cache.AwaitSavedMap(t.Context())
+			requireStoredFormat(machine, t, expectedInMap)
+			machine.Stop()
+			machine.Start()
+			metadatatest.RequireOneCluster(t, machines[:1])
+		}
 	}
-	knownissue.ExpectFailure(t, result)
+	installLaterMap := func(version topology.FormatVersion) {
+		stored = stored.Clone()
+		stored.Version++
+		stored.FormatVersion = version
+		stored.Encode()
+		machine.Agent.Cache.Install(stored)
+	}
+	machine.Start()
+	metadatatest.RequireOneCluster(t, machines[:1])
+	requireFormats(topology.MinimumFormat, topology.NewestFormat)
+	installLaterMap(3)
+	requireFormats(topology.MinimumFormat, topology.NewestFormat)
+	installLaterMap(topology.Format5)
+	requireFormats(topology.Format5, topology.Format5)
+	installLaterMap(topology.NewestFormat)
+	installLaterMap(topology.Format5) // Only a provisional version decreases.
+	requireFormats(topology.NewestFormat, topology.NewestFormat)
+}
+
+func TestProvisionalFormatStaysProvisionalAtAPeer(t *testing.T) {
+	machines := metadatatest.NewMachines(t, 3)
+	later := placementtest.ExtendMap(storeMap(t, machines, 3), 1, 1)
+	later.Encode()
+	for _, machine := range machines[:2] {
+		machine.Start()
+	}
+	metadatatest.RequireOneCluster(t, machines[:2])
+	machines[0].Agent.Cache.Install(later)
+	receiver := machines[1].Agent
+	receiver.Syncer.FetchFromNode(t.Context(), 1)
+	if version, format := receiver.Map().Version, receiver.Format().Version(); version != later.Version || format != topology.MinimumFormat {
+		t.Errorf("the peer has map version %d and writes format version %d, expected %d and %d", version, format, later.Version, topology.MinimumFormat)
+	}
 }

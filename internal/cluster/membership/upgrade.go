@@ -13,7 +13,7 @@ import (
 
 // A cluster below topology.MinimumFormat may have members that cannot read what this release writes, even through a peer that can.
 // So each node raises its own copy of such a map to topology.NewestFormat before it opens a replica. From then on no earlier
-// release connects to the node or opens its directory (journal/minimum-format.md).
+// release connects to the node or opens its directory, unless a newer map shows that the cluster has reached the minimum (journal/minimum-format.md).
 
 // UpgradeRemedy ends the refusal to start beside a release that is too old for a rolling upgrade.
 const UpgradeRemedy = "stop all nodes and then start this release on each, or first upgrade every node to 0.5.0, one at a time"

@@ -62,6 +62,18 @@ func (transport *Transport) RaiseFormat(version topology.FormatVersion) {
 	}
 }
 
+// SetProvisionalFormat excludes the nodes that lack support for version, until the next call. Unlike RaiseFormat, it leaves Format as it is.
+func (transport *Transport) SetProvisionalFormat(version topology.FormatVersion) {
+	if transport.provisionalFormat.Swap(uint32(version)) < uint32(version) {
+		transport.visitConnections((*connection).checkFormatLocked)
+	}
+}
+
+// getRequiredFormat returns the version that a peer must support.
+func (transport *Transport) getRequiredFormat() topology.FormatVersion {
+	return max(transport.format.Version(), topology.FormatVersion(transport.provisionalFormat.Load()))
+}
+
 // checkFormatLocked closes an established connection to a process that cannot read the cluster's formats.
 func (link *connection) checkFormatLocked() {
 	if link.socket == nil {
@@ -73,7 +85,7 @@ func (link *connection) checkFormatLocked() {
 }
 
 func (transport *Transport) checkSupportedFormat(supported topology.FormatVersion) error {
-	if required := transport.format.Version(); supported < required {
+	if required := transport.getRequiredFormat(); supported < required {
 		return fmt.Errorf("the cluster has format version %d, and the connecting node's release supports only up to %d; "+
 			"stop that node, and start the cluster's release on its data directory", required, supported)
 	}
@@ -103,7 +115,7 @@ func (transport *Transport) SetPeerCheck(self Caller, check PeerCheck) {
 // buildHeader returns the header of a request to the given node.
 func (transport *Transport) buildHeader(local identity, to topology.NodeID) http.Header {
 	header := http.Header{
-		versionHeader:   {formatVersion(transport.format.Version())},
+		versionHeader:   {formatVersion(transport.getRequiredFormat())},
 		supportedHeader: {formatVersion(topology.NewestFormat)},
 		clusterHeader:   {local.clusterID},
 		fromHeader:      {formatNode(local.node)},

@@ -116,6 +116,20 @@ func TestNodeWithoutSupportForClusterFormatIsRefused(t *testing.T) {
 	}
 }
 
+func TestProvisionalFormatExcludesPeersUntilItIsReset(t *testing.T) {
+	first, second := startPair(t, Config{})
+	second.HandleOpen("/open", callerHandler)
+	second.SetProvisionalFormat(topology.NewestFormat + 1)
+	if actual := second.Format().Version(); actual != topology.MinimumFormat {
+		t.Errorf("the node writes format version %d, expected %d", actual, topology.MinimumFormat)
+	}
+	requireFramesRefused(t, first, second)
+	second.SetProvisionalFormat(0)
+	if _, err := readReply(first.CallAddress(t.Context(), second.Address(), "/open", nil)); err != nil {
+		t.Errorf("error = %v after the reset, expected nil", err)
+	}
+}
+
 func TestTLSIsMutual(t *testing.T) {
 	trusted, foreign := buildTLSConfig(t), buildTLSConfig(t)
 	for name, config := range map[string]*tls.Config{

@@ -78,6 +78,8 @@ type Transport struct {
 	format    topology.ClusterFormat
 	receiver  atomic.Pointer[Receiver]
 	admission atomic.Pointer[peerAdmission]
+	// provisionalFormat is the argument of SetProvisionalFormat.
+	provisionalFormat atomic.Uint32
 
 	probeCount atomic.Int32 // In flight.
 
