@@ -75,6 +75,9 @@ func (r *requestState) receiveBody(protocol Protocol, request *Request) ([]byte,
 	r.receiveTime = time.Now()
 	elapsed := request.AccessDelay + r.receiveTime.Sub(start)
 	r.deadline = r.receiveTime.Add(requestTimeout - min(elapsed, max(request.AccessDelay, maxUploadDeduction)))
+	if r.flow.loadStalls().IsIsolated {
+		r.deadline = r.receiveTime.Add(min(r.deadline.Sub(r.receiveTime), isolatedTimeout))
+	}
 	r.receiveTime = r.receiveTime.Add(-waited)
 	if !r.windowSlot.IsHeld() || !r.windowSlot.Confirm() {
 		if err := r.enterWindow(len(body)); err != nil {

@@ -43,6 +43,8 @@ const (
 const (
 	// requestTimeout leaves time to answer within 4 s.
 	requestTimeout = 3700 * time.Millisecond
+	// isolatedTimeout replaces it on a node that reaches no shard, so that the client soon tries another node.
+	isolatedTimeout = 300 * time.Millisecond
 	// maxUploadDeduction is how much of its upload time counts against a request's
 	// timeout. The rest must suffice for an election, however slow the client's link is.
 	maxUploadDeduction = 1700 * time.Millisecond

@@ -24,22 +24,6 @@ func (m *hostMesh) checkCommandCommits(command []byte) error {
 	return nil
 }
 
-// leaderHealth starts a handover only after a flush has failed.
-func TestKnownIssueLeaderWithStalledFlushesKeepsItsShard(t *testing.T) {
-	m := newHostMesh(t)
-	leader := m.nodes[leaderNode]
-	leader.maintenance.flushCount = leader.options.WorkerCount // Each worker is in a flush that does not return.
-	for timestamp := range 2 * leader.options.MemoryBytes / randomStringBytes {
-		m.startCommand(originNode, encodeRandomString(timestamp))
-		m.runTicks(1)
-	}
-	if !leader.maintenance.isMemoryFull {
-		t.Fatalf("the leader's memtables have %d bytes, expected over %d", leader.maintenance.usedBytes, leader.options.MemoryBytes)
-	}
-	m.runTicks(int(20 * ticksPerSecond))
-	knownissue.ExpectFailure(t, m.checkCommandCommits(encodeNamedBatch("power")))
-}
-
 // The leader's disk is full, and a follower's disk takes writeCount more writes. The successor deposes the leader, and gets no vote.
 func TestKnownIssueSecondDiskFillsDuringAHandover(t *testing.T) {
 	var result error

@@ -42,6 +42,9 @@ func (g *group) isFlushFailing(now uint64) bool {
 // DiskStatus returns the present failures of the node's disk.
 func (h *Host) DiskStatus() (status DiskStatus) {
 	status.IsExhausted = h.maintenance.isDiskFull
+	if m := h.maintenance; m.isFlushStalled() {
+		status.WriteFailure = fmt.Errorf("a segment flush has taken %v so far", (TickInterval * time.Duration(h.now-m.flushProgressTick)).Round(time.Second))
+	}
 	for _, g := range h.sortedGroups {
 		if g.isFlushFailing(h.now) {
 			status.WriteFailure = fmt.Errorf("flushing shard %d: %w", g.shard, g.flushFailure.err)

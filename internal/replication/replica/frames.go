@@ -100,6 +100,8 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 			}
 		case frame.KindLagNotice:
 			h.health.caughtUpTick = h.now + settleTicks
+		case frame.KindFlushBacklogNotice:
+			h.health.backlog.handleNotice()
 		case frame.KindLatencyProbe:
 			probe := frame.DecodeLatencyProbe(&decoder)
 			if decoder.Err() == nil {

@@ -144,6 +144,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	h.latency = &latencyMonitor{groupSet: set, persistence: h.persistence, byNode: map[topology.NodeID]*peerLatency{}}
 	h.slowLeaders = &slowLeaders{groupSet: set, latency: h.latency, history: map[topology.NodeID]slowHistory{}}
 	h.health = &leaderHealth{groupSet: set, maintenance: h.maintenance, latency: h.latency, lagTicks: map[topology.NodeID]uint64{}}
+	h.health.backlog = flushBacklog{groupSet: set, maintenance: h.maintenance, latency: h.latency}
 	h.leadership = &leadership{groupSet: set, persistence: h.persistence, health: h.health, slowLeaders: h.slowLeaders}
 	h.lifecycle = &lifecycle{groupSet: set, persistence: h.persistence, sender: h.sender, proposals: h.proposals}
 	h.placement = &placementReader{groupSet: set}
@@ -157,7 +158,9 @@ func (h *Host) initializeRouting() {
 		Node: h.options.Node, Incarnation: h.options.WAL.Incarnation, Send: h.env.Send,
 		HandleUnsent: func(attempt frame.Attempt) { h.router.HandleUnsent(attempt) },
 	})
-	h.router = routing.NewRouter(routing.Options{Outbox: h.outbox, Format: h.options.Format, FirstRequestID: h.options.Random.Uint64(), FindLocalReplica: h.findLocalRoute})
+	h.router = routing.NewRouter(routing.Options{
+		Node: h.options.Node, Outbox: h.outbox, Format: h.options.Format, FirstRequestID: h.options.Random.Uint64(), FindLocalReplica: h.findLocalRoute,
+	})
 	h.router.SetPlacement(h.options.Placement)
 	h.scheduler = batching.NewScheduler(h.options.MaxBatchDelay)
 	h.proposalSequences = map[uint64]uint64{}

@@ -17,16 +17,19 @@ type leaderHealth struct {
 	*groupSet
 	maintenance *maintenance
 	latency     *latencyMonitor
+	backlog     flushBacklog
 
-	// diskHealthyTick ends the backoff after a disk failure.
-	diskHealthyTick uint64
+	// diskHealthyTick ends the backoff after a disk failure, and flushHealthyTick that after flushes that were too slow.
+	diskHealthyTick, flushHealthyTick uint64
 	// caughtUpTick follows the last notice of any leader that this node lags.
 	caughtUpTick uint64
 	// lagTicks holds, for each node, the last tick at which a voter on it was behind a local leader.
 	lagTicks map[topology.NodeID]uint64
 }
 
-func (h *leaderHealth) hasDiskFailed() bool { return h.now < h.diskHealthyTick }
+func (h *leaderHealth) hasDiskFailed() bool {
+	return h.now < max(h.diskHealthyTick, h.flushHealthyTick)
+}
 
 // refusesWrites reports whether this node's leaders can commit nothing, whatever their followers do.
 func (h *leaderHealth) refusesWrites() bool {
@@ -35,12 +38,20 @@ func (h *leaderHealth) refusesWrites() bool {
 }
 
 func (h *leaderHealth) isUnhealthyLeader() bool {
-	return h.refusesWrites() || h.maintenance.hasFlushFailed
+	return h.refusesWrites() || h.maintenance.hasFlushFailed || h.backlog.isSlowerThanPeers()
 }
 
 func (h *leaderHealth) tick() {
 	if h.config.IsCampaignDisabled || h.maintenance.hasFlushFailed {
 		h.diskHealthyTick = h.now + diskBackoffTicks
+	}
+	h.backlog.tick()
+	if h.backlog.isSlowerThanPeers() && h.now >= h.flushHealthyTick {
+		h.options.Logger.Warn("this node's segment flushes are too slow for its writes, while its peers keep up; it hands over its shards")
+	}
+	// As a follower the node drops entries instead of blocking writes, so any backlog extends the backoff.
+	if h.backlog.isSlowerThanPeers() || h.now < h.flushHealthyTick && h.maintenance.isFlushBehind {
+		h.flushHealthyTick = h.now + diskBackoffTicks
 	}
 	isAccused := h.latency.accusedTick != 0 && h.now < h.latency.accusedTick+settleTicks
 	h.config.DeclinesTransfers = h.hasDiskFailed() || h.now < h.caughtUpTick || isAccused

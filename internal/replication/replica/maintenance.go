@@ -39,6 +39,8 @@ type maintenance struct {
 	isMemoryFull, isFlushBehind bool
 	flushCount, mergeCount      int
 	hasFlushFailed, isScrubbing bool
+	// flushProgressTick is the last tick at which a flush ended, or none was running.
+	flushProgressTick uint64
 	// isDiskExhausted means that the last measurement left no space for a catch-up.
 	isDiskExhausted bool
 	// isDiskFull is DiskStatus.IsExhausted.
@@ -102,6 +104,9 @@ func (m *maintenance) tick() {
 	m.usedBytes += frozenBytes
 	m.isMemoryFull = m.usedBytes > m.options.MemoryBytes
 	m.isFlushBehind = frozenBytes > m.options.MemoryBytes/4
+	if m.flushCount == 0 {
+		m.flushProgressTick = m.now
+	}
 	m.startFlushes()
 	if m.now%HeartbeatTicks == 0 {
 		m.startMerges()
@@ -136,6 +141,11 @@ func (m *maintenance) sealIfDue(g *group, unsealedBytes int64) {
 	}
 }
 
+// isFlushStalled reports whether memtables accumulate, and no flush has ended for diskProblemTicks.
+func (m *maintenance) isFlushStalled() bool {
+	return (m.isFlushBehind || m.isMemoryFull) && m.now-m.flushProgressTick >= diskProblemTicks
+}
+
 func (m *maintenance) startFlushes() {
 	for m.flushCount < m.options.WorkerCount && m.ctx.Err() == nil {
 		g := m.findNextGroup(&m.flushCursor, func(g *group) bool {
@@ -152,6 +162,7 @@ func (m *maintenance) startFlushes() {
 			err = g.store.Flush()
 		}, func() {
 			m.flushCount--
+			m.flushProgressTick = m.now
 			g.isFlushing = false
 			m.hasFlushFailed = err != nil
 			g.flushFailure.record(err, m.now)

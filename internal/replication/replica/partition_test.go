@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // disconnectOrigin ends all traffic between originNode and nodes, and runs the cluster for 10 s.
@@ -18,7 +17,7 @@ func (m *hostMesh) disconnectOrigin(nodes ...topology.NodeID) {
 	m.runTicks(10 * int(ticksPerSecond))
 }
 
-func TestKnownIssueCutOffNodeHoldsWritesUntilTheirTimeout(t *testing.T) {
+func TestIsolatedNodeRefusesWritesQuickly(t *testing.T) {
 	m := newHostMesh(t)
 	m.disconnectOrigin(2, 3, 4, 5, 6)
 	var result error
@@ -35,7 +34,40 @@ func TestKnownIssueCutOffNodeHoldsWritesUntilTheirTimeout(t *testing.T) {
 			t.Fatalf("outcome = %d (%s), expected Rejected", part.Outcome, part.Reason)
 		}
 	}
-	knownissue.ExpectFailure(t, result)
+	if result != nil {
+		t.Fatal(result)
+	}
+	if !m.nodes[originNode].LoadStalls().IsIsolated {
+		t.Error("IsIsolated is false, expected true")
+	}
+	clear(m.heldFrames)
+	m.awaitCommit(m.startWrite(remoteShard), 4)
+}
+
+func TestIsolationEndsWithoutWrites(t *testing.T) {
+	m := newHostMesh(t)
+	m.disconnectOrigin(2, 3, 4, 5, 6)
+	delete(m.heldFrames, meshLink{originNode, leaderNode})
+	delete(m.heldFrames, meshLink{leaderNode, originNode})
+	m.runTicks(int(ticksPerSecond) / 2)
+	for range 10 * ticksPerSecond {
+		m.runTicks(1)
+		if m.nodes[originNode].LoadStalls().IsIsolated {
+			t.Fatalf("IsIsolated is true, although node %d answers as a leader", leaderNode)
+		}
+	}
+}
+
+func TestWriteOutlastsAPartitionOfThreeSeconds(t *testing.T) {
+	m := newHostMesh(t)
+	for node := topology.NodeID(2); node <= meshNodeCount; node++ {
+		m.heldFrames[meshLink{node, originNode}] = nil
+		m.nodes[originNode].HandleDisconnect(node)
+	}
+	write := m.startWrite(remoteShard)
+	m.runTicks(3 * int(ticksPerSecond))
+	clear(m.heldFrames)
+	m.awaitCommit(write, int(ticksPerSecond)/2)
 }
 
 // The silence of all peers of its replicas does not prove that a node is cut off.

@@ -45,6 +45,8 @@ const (
 	KindReadStateQuery Kind = 10
 	KindReadState      Kind = 11
 	KindLatencyProbe   Kind = 12
+	// KindFlushBacklogNotice needs topology.Format7.
+	KindFlushBacklogNotice Kind = 13
 )
 
 // Header starts a frame.

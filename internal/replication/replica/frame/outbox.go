@@ -133,6 +133,11 @@ func (o *Outbox) AddSeriesMemory(node topology.NodeID, freeBytes uint64) {
 // AddLagNotice tells node that one of its voters is behind a leader on this node.
 func (o *Outbox) AddLagNotice(node topology.NodeID) { o.beginRecord(node, KindLagNotice, 0) }
 
+// AddFlushBacklogNotice tells node that this node's flushes are behind.
+func (o *Outbox) AddFlushBacklogNotice(node topology.NodeID) {
+	o.beginRecord(node, KindFlushBacklogNotice, 0)
+}
+
 // QueuedCount returns the number of frames that Flush would send.
 func (o *Outbox) QueuedCount() int { return len(o.queue) }
 

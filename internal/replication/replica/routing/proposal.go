@@ -85,6 +85,7 @@ func (r *Router) dispatch(p *proposal) {
 	write := p.write
 	isLeaderUnknown := route.Leader == 0 || route.Term < p.part.Term
 	if isLeaderUnknown || r.suspectsLeader(p) {
+		r.recordDemand()
 		r.queryLeader(p.part.Shard, route, queryForWrite, isLeaderUnknown)
 	}
 	switch {

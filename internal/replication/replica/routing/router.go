@@ -3,6 +3,7 @@
 package routing
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -85,6 +86,7 @@ func (w *Write) SizeBytes() (sizeBytes int) {
 
 // Options configures a Router.
 type Options struct {
+	Node   topology.NodeID
 	Outbox *frame.Outbox
 	// Format is the cluster's. Nil means the newest.
 	Format *topology.ClusterFormat
@@ -104,6 +106,7 @@ type Router struct {
 	routes            map[topology.ShardID]*route
 	confirmationCount uint64
 	queries           queryQueue
+	search            contactSearch
 	senders           map[topology.NodeID]sender
 
 	// writes holds all unfinished writes, and held those that wait for Release, in order of arrival.
@@ -129,7 +132,7 @@ type sender struct {
 func NewRouter(options Options) *Router {
 	return &Router{
 		options: options, routes: map[topology.ShardID]*route{}, senders: map[topology.NodeID]sender{},
-		proposals: proposalTable{lastID: options.FirstRequestID},
+		proposals: proposalTable{lastID: options.FirstRequestID}, search: contactSearch{startTick: contactTicks},
 	}
 }
 
@@ -142,6 +145,8 @@ func (r *Router) SetPlacement(placement map[topology.ShardID][]topology.NodeID) 
 		}
 	}
 	r.placement = placement
+	r.search.hasReplica = distinctNodes[r.options.Node]
+	r.search.shards = slices.Sorted(maps.Keys(placement))
 	r.nodeCount = len(distinctNodes)
 }
 
@@ -149,6 +154,7 @@ func (r *Router) SetPlacement(placement map[topology.ShardID][]topology.NodeID) 
 func (r *Router) Tick() {
 	r.now++
 	r.tickLeaderQueries()
+	r.tickContactSearch()
 	r.updateStalls()
 	r.needsScan = true
 }

@@ -55,6 +55,7 @@ func (r *Router) UpdateRoute(shard topology.ShardID, reported frame.Route, isFro
 	cached.queryIntervalTicks = 0
 	cached.nextQueryTick = min(cached.nextQueryTick, r.now+leaderQueryTicks)
 	if isFromLeader {
+		r.search.startTick = r.now + contactTicks
 		r.confirmationCount++
 		cached.confirmation = r.confirmationCount
 		cached.trustTick = r.now + suspectTicks
@@ -88,6 +89,7 @@ func (r *Router) FindLeader(shard topology.ShardID, since uint64) topology.NodeI
 	if cached.Leader != 0 && cached.confirmation > since {
 		return cached.Leader
 	}
+	r.recordDemand()
 	r.queryLeader(shard, cached, queryForRead, true)
 	return 0
 }

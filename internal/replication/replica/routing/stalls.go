@@ -14,6 +14,8 @@ type Stalls struct {
 	Shards []topology.ShardID // Ascending. A shard stays until it answers again.
 	// PendingBytes is the size of the commands that wait for them.
 	PendingBytes int64
+	// IsIsolated means that the node has reached no shard for longer than a request's timeout.
+	IsIsolated bool
 }
 
 // Includes reports whether shard is stalled.
@@ -32,7 +34,7 @@ func (r *Router) LoadStalls() Stalls {
 
 func (r *Router) updateStalls() {
 	previous := r.LoadStalls()
-	var current Stalls
+	current := Stalls{IsIsolated: r.isIsolated()}
 	for _, shard := range previous.Shards {
 		if r.routes[shard].isStalled {
 			current.Shards = append(current.Shards, shard)
@@ -54,7 +56,7 @@ func (r *Router) updateStalls() {
 			}
 		}
 	}
-	if len(previous.Shards)+len(current.Shards) > 0 {
+	if len(previous.Shards)+len(current.Shards) > 0 || current.IsIsolated != previous.IsIsolated {
 		slices.Sort(current.Shards)
 		r.stalls.Store(new(current))
 	}
