@@ -151,7 +151,7 @@ func (c *cluster) send(ctx context.Context, target *node, request call) (*http.R
 		return nil, err
 	}
 	// A body that ends with its connection looks complete when it is cut.
-	isDelimited := response.ProtoMajor > 1 || response.ContentLength >= 0 || len(response.TransferEncoding) > 0 || response.Uncompressed
+	isDelimited := response.ContentLength >= 0 || len(response.TransferEncoding) > 0 || response.Uncompressed
 	if response.StatusCode/100 == 2 && isDelimited {
 		return response, nil
 	}

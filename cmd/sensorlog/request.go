@@ -28,6 +28,8 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = tlsConfig
 	transport.DisableKeepAlives = true
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true) // With HTTP/2, haproxy 2.6 ends a truncated answer like a complete one.
 	client := &http.Client{Transport: transport, Timeout: timeout}
 	var failures error
 	for _, baseURL := range f.URL {
@@ -69,7 +71,7 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 
 // takeDelimitedBody refuses a body that ends with its connection, because a cut one would look complete.
 func takeDelimitedBody(response *http.Response) (io.ReadCloser, error) {
-	if response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0 && !response.Uncompressed {
+	if response.ContentLength < 0 && len(response.TransferEncoding) == 0 && !response.Uncompressed {
 		response.Body.Close()
 		return nil, fmt.Errorf("%s: the response has neither a Content-Length nor chunked encoding, so its completeness is unknown; a proxy must pass on one of them",
 			response.Request.URL.Host)
