@@ -85,3 +85,27 @@ each collection starts as the last one ends. Go caps that at half of the CPU tim
 
 After each collection, the limit is now at least the live heap, the runtime's overhead, 12 MiB, and the 3% that the runtime subtracts for its heap goal. That changes nothing until a node is that close to its limit.
 The three seeds of `TestRandomFaults` took 3,767 CPU seconds before and 2,641 afterwards, in one run each. The last check still failed once, so this was not its only cause.
+
+## Blocks with many fields
+
+[The bug](bugs/wide-blocks-exceed-the-memory-limit.md) is that a block's memory follows its columns, which no limit counted.
+
+| Option | Why not, or why |
+|---|---|
+| Count a column as 20 values, so that blocks end earlier | A block has at least one row, and existing files keep their blocks |
+| Merge fewer inputs | Two inputs and the output still take 60 MB at 65,536 fields, and grow with the fields |
+| 16 bytes for each unread column | 32 inputs of 262,144 columns would take 128 MiB |
+| End the output block with each pass | Blocks would never grow, so the files of wide sources would |
+| **Open 2,048 columns at a time, and put the output's values beyond 4,096 columns in a flat list** | Chosen. The blocks end where they did, so the files are as large as before |
+
+A wide block's header is parsed once for its row sizes and once per pass, and with deleted or expired rows once more, to find the timestamps that keep a value.
+The position of a pass in a column now follows from the column's presence set, which removed an array per input.
+
+`BenchmarkWritePath` with 40 seals, alternately on four shared cores, shows no change beyond its noise. In ns per reading:
+
+| | Before | After |
+|---|---|---|
+| Merge, `fleet` | 9.5, 12.3, 14.3 | 12.4, 11.3, 13.4 |
+| Merge, `narrow` | 69, 80, 75 | 72, 88, 71 |
+| Flush, `fleet` | 14.5, 23.4, 23.1 | 16.1, 20.8, 20.5 |
+| Flush, `narrow` | 107, 148, 146 | 136, 154, 162 |

@@ -189,6 +189,7 @@ func (c *sourceCache) learnSource(rows []resolvedRow) bool {
 // mergeLayout returns a reference to a layout with the fields of rows and of known, which may be nil. It returns nil to keep known.
 func (c *sourceCache) mergeLayout(known *layout, rows []resolvedRow) *layout {
 	c.merger.reset()
+	defer c.merger.trim()
 	if known != nil {
 		valueCount := 0
 		for index := range rows {
@@ -246,6 +247,16 @@ func (m *layoutMerger) reset() {
 	m.nodes = append(m.nodes[:0], fieldNode{})
 	m.names = m.names[:0]
 	m.last = 0
+}
+
+// maxIdleMergedFields bounds the scratch memory of an idle layoutMerger, about 100 bytes per field, which no class is charged for.
+const maxIdleMergedFields = 16 << 10
+
+// trim frees the memory of a large merge.
+func (m *layoutMerger) trim() {
+	if len(m.nodes) > maxIdleMergedFields {
+		*m = layoutMerger{}
+	}
 }
 
 // findNode returns the node of field, or 0.

@@ -376,6 +376,19 @@ func TestFullCacheStaysBoundedAndIsReplaced(t *testing.T) {
 	}
 }
 
+func TestCacheKeepsNoScratchMemoryOfAWideLayout(t *testing.T) {
+	writer := newTestWriter(&ingesttest.Engine{})
+	var fields []string
+	for index := range 2 * maxIdleMergedFields {
+		fields = append(fields, fmt.Sprintf("f%d=1", index))
+	}
+	requireWritten(t, writer, newRequest("wtg,turbine=t1 "+strings.Join(fields, ",")))
+	cache := writer.cache.Load()
+	if layoutCount, nodeCount := len(cache.layoutsByHash), cap(cache.merger.nodes); layoutCount != 1 || nodeCount > maxIdleMergedFields {
+		t.Fatalf("the cache has %d layouts and scratch memory for %d fields, expected 1 and at most %d", layoutCount, nodeCount, maxIdleMergedFields)
+	}
+}
+
 func TestPrecisionScalesTimestamps(t *testing.T) {
 	for _, test := range []struct {
 		text      string

@@ -7,6 +7,6 @@ A timer was suspected first; the heap did not shrink in 30 s, and a build withou
 
 **Fix.** The test's copy of a tombstone has no catalog, the columns count, and an idle workspace may have half of the budget for maintenance at most. The peak is now 327 MiB. The three changes were not measured apart.
 
-**What remains.** The peak still exceeds the limit. In one profile of it, the largest parts were old catalogs and a rollup writer's list of one source's chunks, which no class is charged for.
+**The rest** of the excess had [other causes](wide-blocks-exceed-the-memory-limit.md).
 
 **Test.** `TestIdleFlushWorkspaceRetainsNoDroppedCatalog`.

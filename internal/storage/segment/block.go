@@ -15,6 +15,10 @@ import (
 // MaxBlockRows is the greatest number of timestamps in a block.
 const MaxBlockRows = codec.MaxBlockValues
 
+// MaxLoadedColumns is the number of a block's columns that background jobs load at a time. A Column takes the memory of 20 values,
+// so the bound on a block's values does not bound its memory.
+const MaxLoadedColumns = 2048
+
 // AllPositions holds each index at that index. It must not be modified.
 var AllPositions = func() (positions [MaxBlockRows]uint16) {
 	for i := range positions {
@@ -27,8 +31,10 @@ var AllPositions = func() (positions [MaxBlockRows]uint16) {
 type Block struct {
 	Timestamps []int64  // Strictly ascending.
 	Columns    []Column // Strictly ascending by Field. Those past the length keep their buffers for reuse.
+	// NextColumns locates the stored columns that follow Columns. It is zero if there are none. See Reader.OpenColumns.
+	NextColumns HeaderPosition
 
-	// Only Reader.OpenBlock sets these.
+	// Only Reader.OpenColumns sets these.
 	lists     [][]uint16 // The result of ListRows, if there are several lists.
 	positions []uint16   // Holds lists, and the rows that each Column.presence lists.
 }
@@ -41,7 +47,7 @@ type Column struct {
 	// belong to the first Values.Len() timestamps.
 	Sparse []uint16
 
-	// Only Reader.OpenBlock sets these. Encoded stands for Values, which are then empty, and list and presence for Sparse.
+	// Only Reader.OpenColumns sets these. Encoded stands for Values, which are then empty, and list and presence for Sparse.
 	Encoded  EncodedValues
 	list     int
 	presence codec.Presence
@@ -75,7 +81,7 @@ func (c *Column) Positions() []uint16 {
 	return AllPositions[:c.Len()]
 }
 
-// Prefetch starts to load the first encoded values of a column of Reader.OpenBlock into the processor's cache.
+// Prefetch starts to load the first encoded values of a column of Reader.OpenColumns into the processor's cache.
 func (c *Column) Prefetch() {
 	const maxBytes = 512
 	prefetch.Slice(c.Encoded.data[:min(len(c.Encoded.data), maxBytes)])
@@ -144,6 +150,7 @@ func (b *Block) Reset() {
 		}
 	}
 	b.Timestamps, b.Columns, b.lists = b.Timestamps[:0], b.Columns[:0], b.lists[:0]
+	b.NextColumns = HeaderPosition{}
 }
 
 // AddColumn appends an empty column. The result is valid until the next call.
@@ -158,7 +165,7 @@ func (b *Block) AddColumn(field row.FieldIndex) *Column {
 	return column
 }
 
-// CountLists returns the number of timestamp lists. Only a result of Reader.OpenBlock can have several.
+// CountLists returns the number of timestamp lists. Only a result of Reader.OpenColumns can have several.
 func (b *Block) CountLists() int { return max(1, len(b.lists)) }
 
 // ListRows returns the index into Timestamps of each timestamp of a list. The result must not be modified.
@@ -198,12 +205,27 @@ func (b *Block) SortColumns() {
 
 // RemoveEmpty removes the columns and the timestamps that have no value.
 func (b *Block) RemoveEmpty() {
-	var used [MaxBlockRows]bool
-	columnCount := 0
+	var used RowSet
+	b.MarkUsedRows(&used)
+	b.RemoveUnused(&used)
+}
+
+// RowSet is a set of indexes into Block.Timestamps.
+type RowSet [MaxBlockRows]bool
+
+// MarkUsedRows adds the rows that have a value to used.
+func (b *Block) MarkUsedRows(used *RowSet) {
 	for i := range b.Columns {
 		for _, position := range b.Columns[i].Positions() {
 			used[position] = true
 		}
+	}
+}
+
+// RemoveUnused removes the columns that have no value, and the timestamps outside used, which includes those of MarkUsedRows.
+func (b *Block) RemoveUnused(used *RowSet) {
+	columnCount := 0
+	for i := range b.Columns {
 		if b.Columns[i].Values.Len() > 0 {
 			b.Columns[columnCount], b.Columns[i] = b.Columns[i], b.Columns[columnCount]
 			columnCount++

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -138,6 +139,9 @@ type HeaderPosition struct {
 	field                     int64 // The least index that the entry can have.
 }
 
+// IsZero reports whether p is the zero value.
+func (p HeaderPosition) IsZero() bool { return p.entryOffset == 0 }
+
 // ReadColumnSet decodes the header of the block at extent. It may omit the columns after lastField.
 func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.FieldIndex) error {
 	return r.ReadColumnRange(dst, extent, &HeaderPosition{}, 0, lastField)
@@ -146,6 +150,13 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 // ReadColumnRange is ReadColumnSet without the columns before firstField. It reads the header from *start on, which must be zero or
 // the result of a call for the same block without a greater firstField, and advances *start past the omitted entries.
 func (r *Reader) ReadColumnRange(dst *ColumnSet, extent Extent, start *HeaderPosition, firstField, lastField row.FieldIndex) error {
+	_, err := r.readColumnEntries(dst, extent, start, firstField, lastField, math.MaxInt)
+	return err
+}
+
+// readColumnEntries is ReadColumnRange for at most maxCount columns. It returns the position after them, or zero if it has read all.
+func (r *Reader) readColumnEntries(dst *ColumnSet, extent Extent, start *HeaderPosition, firstField, lastField row.FieldIndex, maxCount int,
+) (next HeaderPosition, err error) {
 	// One read should fetch a small block up to the last column needed, if columns have a typical size.
 	prefix := Extent{Offset: extent.Offset, Length: min(extent.Length, headerGuessBytes+(int64(lastField)+1)*columnGuessBytes)}
 	if extent.Length > wholeBlockBytes {
@@ -153,7 +164,7 @@ func (r *Reader) ReadColumnRange(dst *ColumnSet, extent Extent, start *HeaderPos
 	}
 	encoded, err := r.data.read(r.file, prefix)
 	if err != nil {
-		return err
+		return next, err
 	}
 	parser := NewParser(encoded)
 	headerEnd := extent.Offset + parser.Bounded(extent.Length)
@@ -162,16 +173,16 @@ func (r *Reader) ReadColumnRange(dst *ColumnSet, extent Extent, start *HeaderPos
 	dst.prefetched = dst.prefetched[:0]
 	dst.parseLists(&parser, extent, headerEnd)
 	if parser.failed {
-		return r.checkDecoding(parser.Finish("column set header"))
+		return next, r.checkDecoding(parser.Finish("column set header"))
 	}
-	if start.entryOffset == 0 {
+	if start.IsZero() {
 		*start = HeaderPosition{entryOffset: extent.Offset + int64(parser.offset), columnOffset: dst.columnsOffset}
 	}
 	// The read exceeds the entries through lastField, unless it reaches the end of the header.
 	entriesOffset := start.entryOffset
 	encoded, err = r.data.read(r.file, Extent{Offset: entriesOffset, Length: min(headerEnd-entriesOffset, (int64(lastField)-start.field+1)*maxEntryBytes+1)})
 	if err != nil {
-		return err
+		return next, err
 	}
 
 	parser = NewParser(encoded)
@@ -179,6 +190,10 @@ func (r *Reader) ReadColumnRange(dst *ColumnSet, extent Extent, start *HeaderPos
 	entries := dst.entries[:0]
 	field, end := start.field, start.columnOffset
 	for ; parser.remaining() > 0 && end <= extent.end() && field <= int64(lastField); field++ {
+		if len(entries) == maxCount {
+			next = HeaderPosition{entryOffset: entriesOffset + int64(parser.offset), columnOffset: end, field: field}
+			break
+		}
 		entry := parser.Uvarint()
 		if entry&entryHasGap != 0 {
 			field += parser.Bounded(row.MaxFieldIndex - field)
@@ -199,7 +214,7 @@ func (r *Reader) ReadColumnRange(dst *ColumnSet, extent Extent, start *HeaderPos
 		parser.fail()
 	}
 	parser.offset = len(encoded)
-	return r.checkDecoding(parser.Finish("column set header"))
+	return next, r.checkDecoding(parser.Finish("column set header"))
 }
 
 // parseLists decodes at least one list of the block at extent, whose timestamps start at offset.

@@ -62,6 +62,15 @@ func (x *SourceIndex) CountBlocks(field row.FieldIndex) int {
 
 // ReadIndex decodes the index of a source.
 func (r *Reader) ReadIndex(dst *SourceIndex, entry SourceEntry) error {
+	return r.readIndex(dst, entry, true)
+}
+
+// ReadBlockList is ReadIndex for a caller that reads every block. Its memory does not grow with the source's fields.
+func (r *Reader) ReadBlockList(dst *SourceIndex, entry SourceEntry) error {
+	return r.readIndex(dst, entry, false)
+}
+
+func (r *Reader) readIndex(dst *SourceIndex, entry SourceEntry, keepsFields bool) error {
 	dst.Blocks = dst.Blocks[:0]
 	dst.lastBlocks = dst.lastBlocks[:0]
 	if entry.indexBytes == 0 {
@@ -91,7 +100,9 @@ func (r *Reader) ReadIndex(dst *SourceIndex, entry SourceEntry) error {
 	for field := int64(0); parser.remaining() > 0; field++ {
 		field += parser.Bounded(row.MaxFieldIndex - field)
 		block := len(dst.Blocks) - 1 - int(parser.Bounded(int64(len(dst.Blocks)-1)))
-		dst.lastBlocks = append(dst.lastBlocks, lastBlock{field: row.FieldIndex(field), block: block})
+		if keepsFields {
+			dst.lastBlocks = append(dst.lastBlocks, lastBlock{field: row.FieldIndex(field), block: block})
+		}
 	}
 	return r.checkDecoding(parser.Finish("source index"))
 }

@@ -251,7 +251,12 @@ func (r *Reader) extractSeries(extent Extent, field row.FieldIndex) ([]byte, err
 
 // ReadBlock replaces the contents of dst with the whole block at extent.
 func (r *Reader) ReadBlock(dst *Block, extent Extent) error {
-	if err := r.OpenBlock(dst, extent); err != nil {
+	return r.ReadColumns(dst, extent, HeaderPosition{}, math.MaxInt)
+}
+
+// ReadColumns is OpenColumns with the decoding of ReadBlock.
+func (r *Reader) ReadColumns(dst *Block, extent Extent, start HeaderPosition, maxCount int) error {
+	if err := r.OpenColumns(dst, extent, start, maxCount); err != nil {
 		return err
 	}
 	for i := range dst.Columns {
@@ -281,9 +286,10 @@ func (r *Reader) DecodeColumn(column *Column) error {
 	return r.DecodeValues(&column.Values, encoded)
 }
 
-// OpenBlock is ReadBlock for a block that is not modified, and whose positions only Block.LocateValues reads. It leaves the
-// numbers and repeated strings in Column.Encoded, which is valid until the reader reads another block.
-func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
+// OpenColumns replaces the contents of dst with all timestamps of the block at extent, and with up to maxCount of its columns from
+// start on, which is zero or an earlier Block.NextColumns. The result is not modified, and only Block.LocateValues reads its positions.
+// The numbers and repeated strings stay in Column.Encoded, which is valid until the reader reads another block.
+func (r *Reader) OpenColumns(dst *Block, extent Extent, start HeaderPosition, maxCount int) error {
 	dst.Reset()
 	dst.positions = dst.positions[:0]
 	encoded, err := r.data.read(r.file, extent)
@@ -293,7 +299,7 @@ func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	prefetch.Slice(encoded[:min(len(encoded), scanReadaheadBytes)])
 	// These reads are served from the buffer that holds encoded, or from another.
 	block := &r.decoder.columnSet
-	if err = r.ReadColumnSet(block, extent, math.MaxUint32); err != nil {
+	if dst.NextColumns, err = r.readColumnEntries(block, extent, &start, 0, math.MaxUint32, maxCount); err != nil {
 		return err
 	}
 	if err := r.openLists(dst, block); err != nil {

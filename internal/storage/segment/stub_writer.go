@@ -112,18 +112,22 @@ func (p *stubPlanner) copyBlock(extent Extent) error {
 
 // addLastReadings adds the last reading of each field that ends in the block with the given ordinal.
 func (p *stubPlanner) addLastReadings(ordinal int) error {
-	if err := p.reader.ReadBlock(&p.block, p.index.Blocks[ordinal].Extent); err != nil {
-		return err
-	}
-	for i := range p.block.Columns {
-		if column := &p.block.Columns[i]; p.index.CountBlocks(column.Field) == ordinal+1 {
-			timestamps := column.SelectTimestamps(p.block.Timestamps, &p.timestamps)
-			value := column.Values.Value(len(timestamps) - 1)
-			value.Text = bytes.Clone(value.Text)
-			p.readings = append(p.readings, LastReading{Field: column.Field, Timestamp: timestamps[len(timestamps)-1], Value: value})
+	for start := (HeaderPosition{}); ; start = p.block.NextColumns {
+		if err := p.reader.ReadColumns(&p.block, p.index.Blocks[ordinal].Extent, start, MaxLoadedColumns); err != nil {
+			return err
+		}
+		for i := range p.block.Columns {
+			if column := &p.block.Columns[i]; p.index.CountBlocks(column.Field) == ordinal+1 {
+				timestamps := column.SelectTimestamps(p.block.Timestamps, &p.timestamps)
+				value := column.Values.Value(len(timestamps) - 1)
+				value.Text = bytes.Clone(value.Text)
+				p.readings = append(p.readings, LastReading{Field: column.Field, Timestamp: timestamps[len(timestamps)-1], Value: value})
+			}
+		}
+		if p.block.NextColumns.IsZero() {
+			return nil
 		}
 	}
-	return nil
 }
 
 // SizeBytes returns the number of bytes that Write produces.

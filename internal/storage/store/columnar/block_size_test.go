@@ -17,14 +17,18 @@ import (
 type fileLoader struct {
 	segment.Reader
 	blocks []segment.BlockEntry
+	extent segment.Extent // Of the last LoadBlock.
 }
 
 func (l *fileLoader) CountBlocks() int { return len(l.blocks) }
 
 func (l *fileLoader) LoadBlock(block *segment.Block) error {
-	extent := l.blocks[0].Extent
-	l.blocks = l.blocks[1:]
-	return l.OpenBlock(block, extent)
+	l.extent, l.blocks = l.blocks[0].Extent, l.blocks[1:]
+	return l.LoadColumns(block, segment.HeaderPosition{})
+}
+
+func (l *fileLoader) LoadColumns(block *segment.Block, start segment.HeaderPosition) error {
+	return l.OpenColumns(block, l.extent, start, segment.MaxLoadedColumns)
 }
 
 func (l *fileLoader) ReportCorruption(cause error) error { return l.File().ReportCorruption(cause) }

@@ -64,7 +64,7 @@ func checkRowDecoders(t *testing.T, seed uint64) {
 	}
 	converter.Rows.Data = guardtest.Clone(t, rows, PaddingBytes)[:len(rows)+PaddingBytes]
 	converter.Rows.Entries = converter.Rows.Sort(converter.Rows.Entries)
-	var block segment.Block
+	var block TransposedBlock
 	converter.Begin(fieldCount, nil, nil)
 	converter.FillBlock(&block, segment.MaxBlockRows)
 	if block.CountValues() != len(expected) {

@@ -17,8 +17,11 @@ import (
 type BlockLoader interface {
 	// CountBlocks returns the number of blocks that remain.
 	CountBlocks() int
-	// LoadBlock stores the next block, which may be empty and may have encoded columns.
+	// LoadBlock stores the next block, which may be empty and may have encoded columns. It may leave columns to LoadColumns.
 	LoadBlock(block *segment.Block) error
+	// LoadColumns stores the last block again, with the same timestamps and with columns from start on, which is zero or
+	// an earlier segment.Block.NextColumns.
+	LoadColumns(block *segment.Block, start segment.HeaderPosition) error
 	// DecodeValues appends the values of an encoded column of the last block to dst.
 	DecodeValues(dst *codec.Column, values segment.EncodedValues) error
 	// ReportCorruption marks the input as damaged, and returns cause as such an error.
@@ -37,9 +40,43 @@ type mergeInput struct {
 	startRow, nextRow  int
 	outputRows         [segment.MaxBlockRows]uint16 // By row of block: its row in the output block.
 	lists              []passList                   // By timestamp list of block.
-	nextValues         []int                        // By column of block: the first value that no pass has taken.
 	previousTimestamps []int64                      // Those that block had before the current source.
 	nextColumn         int
+	// isWide means that block holds only some of its columns at a time, so that each pass loads them all in turn.
+	// If hasMoreColumns, the pass continues with those at nextColumns.
+	isWide, hasMoreColumns bool
+	nextColumns            segment.HeaderPosition
+}
+
+// rewindColumns starts a pass.
+func (in *mergeInput) rewindColumns() {
+	in.nextColumn, in.hasMoreColumns, in.nextColumns = 0, in.isWide, segment.HeaderPosition{}
+	if in.isWide {
+		in.nextColumn = len(in.block.Columns)
+	}
+}
+
+// loadMoreColumns replaces the columns of a wide block with the next ones, of which there is at least one unless the pass has had all.
+func (in *mergeInput) loadMoreColumns() error {
+	for in.hasMoreColumns && in.nextColumn == len(in.block.Columns) {
+		if err := in.loader.LoadColumns(&in.block, in.nextColumns); err != nil {
+			return err
+		}
+		in.nextColumn, in.hasMoreColumns, in.nextColumns = 0, !in.block.NextColumns.IsZero(), in.block.NextColumns
+	}
+	return nil
+}
+
+// measureWideBlock sets rowSizes for a result of LoadBlock.
+func (in *mergeInput) measureWideBlock() error {
+	in.rowSizes.reset(&in.block)
+	for in.rowSizes.addColumns(&in.block); !in.block.NextColumns.IsZero(); in.rowSizes.addColumns(&in.block) {
+		if err := in.loader.LoadColumns(&in.block, in.block.NextColumns); err != nil {
+			return err
+		}
+	}
+	in.rowSizes.sumOffsets(&in.block)
+	return nil
 }
 
 // advance loads blocks until one has unmerged rows, and reports whether one has.
@@ -59,12 +96,13 @@ func (in *mergeInput) advance() (bool, error) {
 		if rowCount > 0 && in.hasLastTimestamp && in.block.Timestamps[0] <= in.lastTimestamp {
 			return false, in.loader.ReportCorruption(fmt.Errorf("a block starts at %d, and its predecessor ends at %d", in.block.Timestamps[0], in.lastTimestamp))
 		}
-		in.nextValues = in.nextValues[:0]
-		for range in.block.Columns {
-			in.nextValues = append(in.nextValues, 0)
-		}
 		in.nextRow = 0
 		in.rowSizes.offsets = in.rowSizes.offsets[:0]
+		if in.isWide = rowCount > 0 && !in.block.NextColumns.IsZero(); in.isWide {
+			if err := in.measureWideBlock(); err != nil {
+				return false, err
+			}
+		}
 	}
 	return true, nil
 }
@@ -157,7 +195,7 @@ type columnPiece struct {
 
 // SumCapacity returns the bytes of memory that its buffers hold. It visits every column.
 func (m *Merger) SumCapacity() int {
-	sizeBytes := m.output.SumCapacity()
+	sizeBytes := m.output.SumCapacity() + m.columns.excess.sumCapacity()
 	for _, input := range m.storage {
 		sizeBytes += input.block.SumCapacity()
 	}
@@ -207,7 +245,7 @@ func (m *Merger) WriteBlocks(ctx context.Context, writer *segment.Writer, loader
 func (m *Merger) hasSoleBlocks() bool {
 	sizeBytes := 0
 	for _, input := range m.inputs {
-		if input.loader.CountBlocks() > 0 || input.block.CountLists() > 1 {
+		if input.loader.CountBlocks() > 0 || input.block.CountLists() > 1 || input.isWide {
 			return false
 		}
 		sizeBytes += measureBlock(&input.block)
@@ -227,7 +265,7 @@ func (m *Merger) repeatPass(maxRows int) bool {
 		}
 	}
 	for _, input := range m.inputs {
-		input.nextColumn = 0
+		input.rewindColumns()
 	}
 	return true
 }
@@ -257,7 +295,7 @@ func (m *Merger) writeNextBlock(writer *segment.Writer, maxRows int) error {
 	}
 	if len(m.output.Timestamps) > 0 {
 		m.columns.finishBlock(&m.output)
-		writer.WriteBlock(&m.output)
+		m.columns.writeBlock(writer, &m.output)
 	}
 	return nil
 }
@@ -355,7 +393,7 @@ func (m *Merger) mergeTimestamps(horizon int64, maxRows int) {
 	m.output.Timestamps = output
 	m.pass = m.pass[:0]
 	for _, input := range m.inputs {
-		input.nextColumn = 0
+		input.rewindColumns()
 		if input.nextRow > input.startRow {
 			input.mapLists(m.firstRow)
 			m.pass = append(m.pass, input)
@@ -364,38 +402,43 @@ func (m *Merger) mergeTimestamps(horizon int64, maxRows int) {
 }
 
 // findNextPieces sets m.pieces to those of the next field that has values in the pass, and returns their number, or 0 at the end.
-func (m *Merger) findNextPieces() (field row.FieldIndex, valueCount int) {
+func (m *Merger) findNextPieces() (field row.FieldIndex, valueCount int, err error) {
 	m.pieces, m.words = m.pieces[:0], m.words[:0]
 	for valueCount == 0 {
 		field = math.MaxUint32
 		for _, input := range m.pass {
+			if input.hasMoreColumns {
+				if err := input.loadMoreColumns(); err != nil {
+					return 0, 0, err
+				}
+			}
 			if input.nextColumn < len(input.block.Columns) {
 				field = min(field, input.block.Columns[input.nextColumn].Field)
 			}
 		}
 		if field == math.MaxUint32 {
-			return 0, 0
+			return 0, 0, nil
 		}
 		for _, input := range m.pass {
 			index := input.nextColumn
 			if index == len(input.block.Columns) || input.block.Columns[index].Field != field {
 				continue
 			}
-			column, start := &input.block.Columns[index], input.nextValues[index]
-			rows, count := m.findOutputRows(input, column)
+			column := &input.block.Columns[index]
+			rows, start, count := m.findOutputRows(input, column)
 			input.nextColumn++
-			input.nextValues[index] = start + count
 			if count > 0 {
 				m.pieces = append(m.pieces, columnPiece{input: input, column: column, start: start, end: start + count, rows: rows})
 				valueCount += count
 			}
 		}
 	}
-	return field, valueCount
+	return field, valueCount, nil
 }
 
-// findOutputRows returns the output rows, relative to the pass, of the values that a column of input has in the pass, and their number.
-func (m *Merger) findOutputRows(input *mergeInput, column *segment.Column) (rows []rowWord, count int) {
+// findOutputRows returns the output rows, relative to the pass, of the values that a column of input has in the pass, the index
+// of the first of them, and their number.
+func (m *Merger) findOutputRows(input *mergeInput, column *segment.Column) (rows []rowWord, firstValue, count int) {
 	index, presence := input.block.LocateValues(column)
 	list := &input.lists[index]
 	start, end := findPositions(presence.Listed, list.start, list.end)
@@ -405,9 +448,9 @@ func (m *Merger) findOutputRows(input *mergeInput, column *segment.Column) (rows
 	case presence.ListsPresent:
 		m.positions = gatherRows(m.positions, list.outputRows, listed, list.start)
 		m.words = appendRowWords(m.words, m.positions, m.firstRow)
-		return m.words[firstWord:], len(listed)
+		return m.words[firstWord:], start, len(listed)
 	case len(listed) == 0:
-		return list.words, len(list.outputRows)
+		return list.words, list.start - start, len(list.outputRows)
 	}
 	m.words = append(m.words, list.words...)
 	words := m.words[firstWord:]
@@ -418,13 +461,20 @@ func (m *Merger) findOutputRows(input *mergeInput, column *segment.Column) (rows
 		}
 		words[0].bits &^= 1 << (absentRow % 64)
 	}
-	return m.words[firstWord:], len(list.outputRows) - len(listed)
+	return m.words[firstWord:], list.start - start, len(list.outputRows) - len(listed)
 }
 
 // writePass writes the values of the pass, which has all rows of the output block.
 func (m *Merger) writePass(writer *segment.Writer) error {
 	writer.BeginBlock(m.output.Timestamps)
-	for field, valueCount := m.findNextPieces(); valueCount > 0; field, valueCount = m.findNextPieces() {
+	for {
+		field, valueCount, err := m.findNextPieces()
+		if err != nil {
+			return err
+		} else if valueCount == 0 {
+			writer.EndBlock()
+			return nil
+		}
 		rows, err := m.mergePieces(m.text[:0], valueCount)
 		if err != nil {
 			return err
@@ -432,22 +482,31 @@ func (m *Merger) writePass(writer *segment.Writer) error {
 		m.text = m.merged.Text
 		writer.WriteColumn(field, &m.merged, rows)
 	}
-	writer.EndBlock()
-	return nil
 }
 
 // appendPass appends the values of the pass to the output block.
 func (m *Merger) appendPass() error {
-	for field, valueCount := m.findNextPieces(); valueCount > 0; field, valueCount = m.findNextPieces() {
+	for {
+		field, valueCount, err := m.findNextPieces()
+		if valueCount == 0 {
+			return err
+		}
 		column := m.columns.findColumn(&m.output, field)
+		isExcess := column == nil
+		if isExcess {
+			column = &m.columns.excess.column
+			resetColumn(column, field)
+		}
 		rows, err := m.mergePieces(column.Values.Text, valueCount)
 		if err != nil {
 			return err
 		}
 		column.Values.Text = m.merged.Text
 		appendRows(column, &m.merged, rows, m.firstRow, len(m.output.Timestamps)-m.firstRow)
+		if isExcess {
+			m.columns.excess.addColumn(column)
+		}
 	}
-	return nil
 }
 
 // mergePieces sets m.merged to the values of the pieces, of which newer ones overwrite older ones, and returns their rows

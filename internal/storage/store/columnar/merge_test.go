@@ -25,6 +25,10 @@ func (l *timestampLoader) LoadBlock(block *segment.Block) error {
 	return nil
 }
 
+func (*timestampLoader) LoadColumns(*segment.Block, segment.HeaderPosition) error {
+	return errors.ErrUnsupported
+}
+
 func (*timestampLoader) DecodeValues(*codec.Column, segment.EncodedValues) error {
 	return errors.ErrUnsupported
 }

@@ -26,10 +26,20 @@ type rowSizes struct {
 
 // measureRows sets offsets. Its cost follows the number of rows, listed positions and decoded strings, not that of the values.
 func (s *rowSizes) measureRows(block *segment.Block) {
+	s.reset(block)
+	s.addColumns(block)
+	s.sumOffsets(block)
+}
+
+func (s *rowSizes) reset(block *segment.Block) {
 	s.offsets = slices.Grow(s.offsets[:0], len(block.Timestamps)+1)[:len(block.Timestamps)+1]
 	s.listSizes = slices.Grow(s.listSizes[:0], block.CountLists())[:block.CountLists()]
 	clear(s.offsets)
 	clear(s.listSizes)
+}
+
+// addColumns counts the loaded columns of block.
+func (s *rowSizes) addColumns(block *segment.Block) {
 	sizes := s.offsets[1:]
 	for i := range block.Columns {
 		column := &block.Columns[i]
@@ -61,6 +71,11 @@ func (s *rowSizes) measureRows(block *segment.Block) {
 			}
 		}
 	}
+}
+
+// sumOffsets follows the last addColumns.
+func (s *rowSizes) sumOffsets(block *segment.Block) {
+	sizes := s.offsets[1:]
 	for list, sizeBytes := range s.listSizes {
 		for _, position := range block.ListRows(list) {
 			sizes[position] += sizeBytes

@@ -9,12 +9,14 @@ import (
 
 const (
 	// maxBlockCells ends a merged block, and maxBlockValueBytes of encoded values end a flushed one.
-	// They bound a merge's memory, which is one decoded block per input.
+	// They bound a merge's memory, which is one block per input, with segment.MaxLoadedColumns of its columns.
 	maxBlockCells      = 256 << 10
 	maxBlockValueBytes = 768 << 10
 	// textBytesPerCell converts the length of strings to cells.
 	textBytesPerCell    = 8
 	maxMergedBlockBytes = maxBlockCells * textBytesPerCell
+	// maxBuiltColumns bounds the columns of a block under construction. The values of further fields go to excessValues.
+	maxBuiltColumns = 2 * segment.MaxLoadedColumns
 )
 
 // A block of longBlockRows that spans longBlockSpan ends there. At such a low rate, a query that must recompute
@@ -31,8 +33,10 @@ func isLongBlock(timestamps []int64) bool {
 // columnMap finds a field's column in a block under construction.
 type columnMap struct {
 	numbers row.FieldTable // One more than the index into Block.Columns, or 0.
+	excess  excessValues
 }
 
+// findColumn returns nil if the block has maxBuiltColumns columns of other fields. The caller then adds the values to m.excess.
 func (m *columnMap) findColumn(block *segment.Block, field row.FieldIndex) *segment.Column {
 	if number := m.numbers.Get(field); number != 0 {
 		return &block.Columns[number-1]
@@ -41,8 +45,20 @@ func (m *columnMap) findColumn(block *segment.Block, field row.FieldIndex) *segm
 }
 
 func (m *columnMap) addColumn(block *segment.Block, field row.FieldIndex) *segment.Column {
+	if len(block.Columns) == maxBuiltColumns {
+		return nil
+	}
 	m.numbers.Set(field, int32(len(block.Columns)+1))
 	return block.AddColumn(field)
+}
+
+// writeBlock writes a finished block, together with m.excess.
+func (m *columnMap) writeBlock(writer *segment.Writer, block *segment.Block) {
+	if m.excess.isEmpty() {
+		writer.WriteBlock(block)
+	} else {
+		m.excess.writeBlock(writer, block)
+	}
 }
 
 // finishBlock sorts the block's columns, and empties the map.
@@ -85,11 +101,35 @@ func (t *Transposer) Begin(fieldCount int, fields []row.FieldIndex, isDeleted De
 
 // SumCapacity returns the bytes of memory that its buffers hold.
 func (t *Transposer) SumCapacity() int {
-	return cap(t.Rows.Data) + 16*(cap(t.Rows.Entries)+cap(t.Rows.merged)) + 9*cap(t.matrix.bits) + t.cells.sumCapacity() + t.block.SumCapacity()
+	return cap(t.Rows.Data) + 16*(cap(t.Rows.Entries)+cap(t.Rows.merged)) + 9*cap(t.matrix.bits) + t.cells.sumCapacity() +
+		t.block.SumCapacity() + t.columns.excess.sumCapacity()
 }
 
-// FillBlock replaces the contents of block with the next rows, and reports whether any were left.
-func (t *Transposer) FillBlock(block *segment.Block, maxRows int) bool {
+// TransposedBlock is a result of FillBlock. Its Columns may lack fields, and some of its Timestamps may have no value.
+type TransposedBlock struct {
+	segment.Block
+	excess excessValues // Sorted.
+}
+
+// FindColumn returns the column of field, or nil. The result may be buffer.
+func (b *TransposedBlock) FindColumn(field row.FieldIndex, buffer *segment.Column) *segment.Column {
+	if column := b.Block.FindColumn(field); column != nil {
+		return column
+	}
+	start, _ := slices.BinarySearch(b.excess.keys, uint64(field)<<32)
+	if b.excess.fillColumn(buffer, field, b.excess.keys[start:]) == 0 {
+		return nil
+	}
+	return buffer
+}
+
+// SumCapacity returns the bytes of memory that the block's buffers hold.
+func (b *TransposedBlock) SumCapacity() int { return b.Block.SumCapacity() + b.excess.sumCapacity() }
+
+// FillBlock replaces the contents of dst with the next rows, and reports whether any were left.
+func (t *Transposer) FillBlock(dst *TransposedBlock, maxRows int) bool {
+	block, excess := &dst.Block, &t.columns.excess
+	dst.excess.reset()
 	if t.nextRow == len(t.Rows.Entries) {
 		block.Reset()
 		return false
@@ -97,11 +137,24 @@ func (t *Transposer) FillBlock(block *segment.Block, maxRows int) bool {
 	isInMatrix := t.transposeNext(block, maxRows)
 	for field := 0; isInMatrix && field < t.fieldCount; field++ {
 		t.matrix.selectColumn(&t.cells, field, len(block.Timestamps), t.Rows.Data)
-		if t.cells.values.Len() > 0 {
-			column := block.AddColumn(t.resolveField(row.FieldIndex(field)))
-			appendRows(column, &t.cells.values, t.cells.rows, 0, len(block.Timestamps))
-			column.Values.Text = append(column.Values.Text, t.cells.values.Text...)
+		if t.cells.values.Len() == 0 {
+			continue
 		}
+		column, isExcess := &excess.column, len(block.Columns) == maxBuiltColumns
+		if isExcess {
+			resetColumn(column, t.resolveField(row.FieldIndex(field)))
+		} else {
+			column = block.AddColumn(t.resolveField(row.FieldIndex(field)))
+		}
+		appendRows(column, &t.cells.values, t.cells.rows, 0, len(block.Timestamps))
+		column.Values.Text = append(column.Values.Text, t.cells.values.Text...)
+		if isExcess {
+			excess.addColumn(column)
+		}
+	}
+	if !excess.isEmpty() {
+		slices.Sort(excess.keys)
+		dst.excess, *excess = *excess, dst.excess
 	}
 	return true
 }
@@ -113,7 +166,7 @@ func (t *Transposer) WriteBlocks(writer *segment.Writer, maxRows int) {
 		isInMatrix := t.transposeNext(block, maxRows)
 		if !isInMatrix {
 			if len(block.Timestamps) > 0 {
-				writer.WriteBlock(block)
+				t.columns.writeBlock(writer, block)
 			}
 			continue
 		}
@@ -129,7 +182,7 @@ func (t *Transposer) WriteBlocks(writer *segment.Writer, maxRows int) {
 }
 
 // transposeNext sets the timestamps of block to those of the next rows. It stores their values in the matrix if
-// their fields are mostly present, and otherwise in block.
+// their fields are mostly present, and otherwise in block and t.columns.excess.
 func (t *Transposer) transposeNext(block *segment.Block, maxRows int) (isInMatrix bool) {
 	entries, valueBytes := t.takeRows(block, maxRows)
 	if t.isDeleted == nil {
@@ -151,7 +204,7 @@ func (t *Transposer) transposeNext(block *segment.Block, maxRows int) (isInMatri
 		t.appendRow(block, entry, position)
 	}
 	t.columns.finishBlock(block)
-	if t.isDeleted != nil {
+	if t.isDeleted != nil && t.columns.excess.isEmpty() {
 		block.RemoveEmpty()
 	}
 	return false
@@ -188,8 +241,13 @@ func (t *Transposer) appendRow(block *segment.Block, entry Entry, position int) 
 	cursor := t.Rows.readRow(entry).Values()
 	for cursor.Next() {
 		field := t.resolveField(cursor.Field)
-		if field <= row.MaxFieldIndex && (t.isDeleted == nil || !t.isDeleted(entry, field)) {
-			setValue(t.columns.findColumn(block, field), position, &cursor.Value)
+		if field > row.MaxFieldIndex || t.isDeleted != nil && t.isDeleted(entry, field) {
+			continue
+		}
+		if column := t.columns.findColumn(block, field); column != nil {
+			setValue(column, position, &cursor.Value)
+		} else {
+			t.columns.excess.addValue(field, uint16(position), cursor.Value)
 		}
 	}
 }

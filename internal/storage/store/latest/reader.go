@@ -117,8 +117,8 @@ func (r *Reader) Detach() {
 	r.flushed, r.hasLoadedFlushedRows = nil, false
 	r.nameOrders = NameOrderCache{}
 	r.search.dropRows()
-	if r.SumCapacity() > maxIdleBytes {
-		r.search, r.result = latestSearch{}, Row{}
+	if r.SumCapacity()+cap(r.nameBuffer) > maxIdleBytes {
+		r.search, r.result, r.nameBuffer, r.lastOrder = latestSearch{}, Row{}, nil, nameOrder{}
 	}
 }
 

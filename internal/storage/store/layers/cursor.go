@@ -24,6 +24,8 @@ type cursor struct {
 	nextBlock  int
 	blockCount int // The number of the field's blocks, if the fragment is in a segment.
 	position   int
+
+	memtableColumn segment.Column // Scratch memory.
 }
 
 func (c *cursor) reset(reader *Reader, source *fragment, field row.FieldIndex, times row.TimeRange, output Sink) {
@@ -55,7 +57,7 @@ func (c *cursor) loadBlock(index int) error {
 		return c.ReadBlock(&c.reader.headers, c.fragment.reader, c.fragment.index.Blocks, index)
 	}
 	c.Timestamps = nil
-	if column := c.fragment.blocks[index].FindColumn(c.Field); column != nil {
+	if column := c.fragment.blocks[index].FindColumn(c.Field, &c.memtableColumn); column != nil {
 		c.SetColumn(column, c.fragment.blocks[index].Timestamps)
 	}
 	return nil

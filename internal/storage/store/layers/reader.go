@@ -123,7 +123,7 @@ type fragment struct {
 	// isSubstitute means that reader has the substitute of a lost object, whose readings outside times do not count.
 	isSubstitute bool
 	// These fields are used only for a memtable.
-	blocks     []segment.Block
+	blocks     []columnar.TransposedBlock
 	blockBytes int // The capacity of blocks.
 	pending    pendingRows
 }
@@ -301,7 +301,7 @@ func (r *Reader) EstimateBytes() int {
 	}
 	for _, cursors := range [][]*cursor{r.active, r.idle} {
 		for _, current := range cursors {
-			total += cursorBytes + current.SumCapacity()
+			total += cursorBytes + current.SumCapacity() + 9*cap(current.memtableColumn.Values.Bits) + cap(current.memtableColumn.Values.Text)
 		}
 	}
 	return total

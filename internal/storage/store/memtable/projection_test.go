@@ -62,7 +62,7 @@ func checkProjections(t *testing.T, seed uint64) {
 	view, projected := table.View(), row.FieldIndex(random.IntN(fieldCount))
 	for _, fields := range [][]row.FieldIndex{nil, {projected}, {projected}, {projected / 2, projected + 1}} {
 		var converter columnar.Transposer
-		var block segment.Block
+		var block columnar.TransposedBlock
 		view.collectRows(&converter.Rows, 0, fields, row.AllTime)
 		converter.Begin(fieldCount, fields, nil)
 		converter.FillBlock(&block, segment.MaxBlockRows)

@@ -22,6 +22,11 @@ type segmentStream struct {
 	index       segment.SourceIndex
 	blocks      []segment.BlockEntry // The rest of the current source.
 	substitute  *substituteReader    // Nil unless another object supplies the blocks.
+
+	// The block of the last LoadBlock.
+	extent     segment.Extent
+	isFiltered bool           // Some of its values may be hidden.
+	usedRows   segment.RowSet // If isFiltered: the rows that have a visible value in any column.
 }
 
 func (s *segmentStream) reset(job *job, stored *manifest.Segment, decoder *segment.Decoder) {
@@ -58,7 +63,7 @@ func (s *segmentStream) beginSource() error {
 	if s.substitute != nil {
 		return s.beginSubstituteSource(entry)
 	}
-	err := s.reader.ReadIndex(&s.index, entry)
+	err := s.reader.ReadBlockList(&s.index, entry)
 	s.blocks = s.index.Blocks
 	return err
 }
@@ -84,24 +89,55 @@ func (s *segmentStream) LoadBlock(block *segment.Block) error {
 		block.Reset()
 		return nil
 	}
-	var err error
-	switch {
-	case s.substitute != nil:
-		err = s.substitute.readBlock(block, entry.Extent)
-	case len(s.tombstones) == 0 && entry.Times.Min >= s.job.floors.Readings:
-		return s.reader.OpenBlock(block, entry.Extent)
-	default:
-		err = s.reader.ReadBlock(block, entry.Extent)
+	s.extent = entry.Extent
+	s.isFiltered = s.substitute != nil || len(s.tombstones) > 0 || entry.Times.Min < s.job.floors.Readings
+	if !s.isFiltered {
+		return s.LoadColumns(block, segment.HeaderPosition{})
+	}
+	clear(s.usedRows[:])
+	for start := (segment.HeaderPosition{}); ; start = block.NextColumns {
+		if err := s.readVisibleColumns(block, start); err != nil {
+			return err
+		}
+		block.MarkUsedRows(&s.usedRows)
+		switch {
+		case !block.NextColumns.IsZero():
+		case start.IsZero():
+			block.RemoveUnused(&s.usedRows)
+			return nil
+		default:
+			return s.LoadColumns(block, segment.HeaderPosition{})
+		}
+	}
+}
+
+// LoadColumns implements columnar.BlockLoader.
+func (s *segmentStream) LoadColumns(block *segment.Block, start segment.HeaderPosition) error {
+	if !s.isFiltered {
+		return s.reader.OpenColumns(block, s.extent, start, segment.MaxLoadedColumns)
+	}
+	if err := s.readVisibleColumns(block, start); err != nil {
+		return err
+	}
+	block.RemoveUnused(&s.usedRows)
+	return nil
+}
+
+// readVisibleColumns decodes the current block's columns from start on, without hidden values. It keeps all timestamps.
+func (s *segmentStream) readVisibleColumns(block *segment.Block, start segment.HeaderPosition) (err error) {
+	if s.substitute != nil {
+		err = s.substitute.readColumns(block, s.extent, start)
+	} else {
+		err = s.reader.ReadColumns(block, s.extent, start, segment.MaxLoadedColumns)
 	}
 	if err != nil {
 		return err
 	}
-	removed := false
 	for _, tombstone := range s.tombstones {
-		start, end := segment.FindRows(block.Timestamps, tombstone.TimesOf(s.source))
-		for i := 0; i < len(block.Columns) && start < end; i++ {
-			if column := &block.Columns[i]; tombstone.HasSeries(s.source, column.Field) && column.RemoveRows(start, end) {
-				removed = true
+		startRow, endRow := segment.FindRows(block.Timestamps, tombstone.TimesOf(s.source))
+		for i := 0; i < len(block.Columns) && startRow < endRow; i++ {
+			if column := &block.Columns[i]; tombstone.HasSeries(s.source, column.Field) {
+				column.RemoveRows(startRow, endRow)
 			}
 		}
 	}
@@ -109,10 +145,6 @@ func (s *segmentStream) LoadBlock(block *segment.Block) error {
 		for i := range block.Columns {
 			s.removeExpiredRows(block, i)
 		}
-		removed = true
-	}
-	if removed {
-		block.RemoveEmpty()
 	}
 	return nil
 }

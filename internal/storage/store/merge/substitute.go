@@ -150,15 +150,16 @@ func (s *segmentStream) beginSubstituteSource(lost segment.SourceEntry) error {
 			return err
 		}
 	}
-	if err := substitute.reader.ReadIndex(&s.index, entry); err != nil {
+	if err := substitute.reader.ReadBlockList(&s.index, entry); err != nil {
 		return err
 	}
 	s.blocks = slices.DeleteFunc(slices.Clone(s.index.Blocks), func(block segment.BlockEntry) bool { return !block.Times.Overlaps(substitute.times) })
 	return nil
 }
 
-func (s *substituteReader) readBlock(block *segment.Block, extent segment.Extent) error {
-	if err := s.reader.ReadBlock(block, extent); err != nil {
+// readColumns is segment.Reader.ReadColumns without the values that the lost object did not have. It keeps their timestamps.
+func (s *substituteReader) readColumns(block *segment.Block, extent segment.Extent, start segment.HeaderPosition) error {
+	if err := s.reader.ReadColumns(block, extent, start, segment.MaxLoadedColumns); err != nil {
 		return err
 	}
 	for i := range block.Columns {
@@ -175,6 +176,5 @@ func (s *substituteReader) readBlock(block *segment.Block, extent segment.Extent
 		column.RemoveRows(end, len(block.Timestamps))
 		column.RemoveRows(0, start)
 	}
-	block.RemoveEmpty()
 	return nil
 }
