@@ -41,6 +41,7 @@ type connection struct {
 	flushed         sync.Cond
 	retired         bool // The control frame that ends this direction is queued.
 	closeError      error
+	window          windowMonitor
 }
 
 func newConnection(remote *peer, self identity) *connection {
@@ -66,6 +67,7 @@ func (link *connection) attachLocked(socket net.Conn, header http.Header) {
 // blocking, and queues the rest.
 func (link *connection) writeFrameLocked(stream uint32, payload []byte, flags uint32) {
 	link.active.Store(true)
+	link.monitorWindowLocked(len(payload))
 	header := appendFlaggedHeader(link.header[:0], stream, payload, flags)
 	if link.direct != nil && !link.flushing {
 		count, _ := link.direct.TryWrite(header, payload) // The write of the queued remainder reports an error.
@@ -109,6 +111,7 @@ func (link *connection) flushQueue() {
 // retires it, in which case the result is nil.
 func (link *connection) receiveFrames() error {
 	reader := frameReader{source: &progressReader{source: link.socket, peer: link.peer}, allowsCompression: true}
+	expiry := link.peer.transport.findSocketExpiry(link.socket)
 	for {
 		stream, payload, err := reader.readFrame()
 		if err != nil {
@@ -116,6 +119,9 @@ func (link *connection) receiveFrames() error {
 		}
 		if stream == controlStream {
 			break
+		}
+		if expiry.hasPassed() {
+			return errCertificateExpired
 		}
 		link.active.Store(true)
 		if err := link.peer.deliverFrame(link, stream, payload); err != nil {

@@ -83,9 +83,10 @@ func (transport *Transport) HandleExchange(path string, handler ExchangeHandler)
 			return
 		}
 		requests := frameReader{source: socket}
+		expiry := transport.findSocketExpiry(socket)
 		for {
 			_, body, err := requests.readFrame()
-			if err != nil || self != *transport.identity.Load() {
+			if err != nil || self != *transport.identity.Load() || expiry.hasPassed() {
 				return
 			}
 			isComplete := reply.answerRequest(ctx, handler, body)

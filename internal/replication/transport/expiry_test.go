@@ -5,12 +5,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
-// A node whose certificate has expired thus keeps its leaderships, although no other node can open a connection to it.
-func TestKnownIssueConnectionOutlivesItsCertificate(t *testing.T) {
+func TestFrameConnectionEndsWithItsCertificate(t *testing.T) {
 	var offset atomic.Int64
 	config := buildTLSConfig(t)
 	config.Time = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
@@ -26,5 +23,25 @@ func TestKnownIssueConnectionOutlivesItsCertificate(t *testing.T) {
 		}
 		return result != nil || first.disconnectCount.Load() > 0
 	})
-	knownissue.ExpectFailure(t, result)
+	requireNoError(t, result)
+}
+
+func TestIdleCallAndExchangeConnectionsEndWithTheirCertificate(t *testing.T) {
+	var offset atomic.Int64
+	config := buildTLSConfig(t)
+	config.Time = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	first, second := startPair(t, Config{TLS: config})
+	second.Handle("/call", callerHandler)
+	second.HandleExchange("/exchange", echoRequest)
+	for _, isExpired := range []bool{false, true} {
+		_, callErr := readReply(first.Call(t.Context(), 2, "/call", nil))
+		_, exchangeErr := readReply(first.Exchange(t.Context(), 2, "/exchange", []byte("request")))
+		if (callErr != nil) != isExpired || (exchangeErr != nil) != isExpired {
+			t.Fatalf("isExpired = %t, but the call has error %v and the exchange %v", isExpired, callErr, exchangeErr)
+		}
+		offset.Store(int64(2 * time.Hour))
+	}
+	if _, err := first.Call(t.Context(), 2, "/call", nil); !IsPeerCertificateExpired(err) {
+		t.Errorf("error = %v, expected an expired certificate of the peer", err)
+	}
 }

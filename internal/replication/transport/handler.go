@@ -37,6 +37,9 @@ func (transport *Transport) HandleOpen(path string, handler http.Handler) {
 
 func (transport *Transport) registerHandler(path string, handler http.Handler, checkRequest func(*http.Request) error) {
 	transport.routes.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
+		if transport.findExpiry(request.TLS).hasPassed() {
+			panic(http.ErrAbortHandler) // The caller's next handshake names the certificate.
+		}
 		if err := checkRequest(request); err != nil {
 			http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
 			return

@@ -28,3 +28,12 @@ func readLeastRoundTrip(descriptor int) time.Duration {
 	}
 	return time.Duration(info.Min_rtt) * time.Microsecond
 }
+
+func readSendProgress(descriptor int) sendProgress {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return sendProgress{}
+	}
+	hasUnsentBytes := info.Notsent_bytes > 0
+	return sendProgress{acknowledgedBytes: info.Bytes_acked, hasUnsentBytes: hasUnsentBytes, isWindowClosed: hasUnsentBytes && info.Unacked == 0}
+}

@@ -13,3 +13,6 @@ func measureBacklog(int) (unsentBytes int, queueDelay time.Duration) { return 0,
 
 // readLeastRoundTrip returns zero, because the system does not report it.
 func readLeastRoundTrip(int) time.Duration { return 0 }
+
+// readSendProgress reports no closed window, which has no timeout on these systems.
+func readSendProgress(int) sendProgress { return sendProgress{} }
