@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -115,15 +116,15 @@ func (s *Source) WriteShard(ctx context.Context, dst io.Writer, shard topology.S
 }
 
 // takeDurableSnapshot returns a snapshot whose segments are a prefix of the log with every acknowledged write,
-// and the listing of that prefix, without its files.
-func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.ShardID) (*store.Snapshot, Shard, error) {
+// and the listing of that prefix, without its files. On a full disk, the prefix ends with unflushed, which the caller releases too.
+func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.ShardID) (_ *store.Snapshot, unflushed []*store.PinnedSegment, _ Shard, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	for {
 		// The read proves that this replica has applied every acknowledged write.
 		confirmed := engine.Read(ctx, []topology.ShardID{shard}, true)[0]
 		if confirmed.Err != nil {
-			return nil, Shard{}, confirmed.Err
+			return nil, nil, Shard{}, confirmed.Err
 		}
 		directoryEpoch := confirmed.Snapshot.FindDirectoryEpoch(0)
 		lacksRebuild := directoryEpoch > 0 && directory.FindRebuiltEpoch(confirmed.Snapshot) < directoryEpoch
@@ -132,17 +133,29 @@ func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.Shar
 			keptShardEpoch = &shardEpoch
 		}
 		confirmed.Snapshot.Release()
-		if err := engine.Flush(ctx, shard); err != nil {
-			return nil, Shard{}, err
+		err := engine.Flush(ctx, shard)
+		isDiskFull := errors.Is(err, syscall.ENOSPC)
+		if err != nil && !isDiskFull {
+			return nil, nil, Shard{}, err
 		}
 		flushed := engine.Read(ctx, []topology.ShardID{shard}, false)[0]
 		if flushed.Err != nil {
-			return nil, Shard{}, flushed.Err
+			return nil, nil, Shard{}, flushed.Err
+		}
+		lastIndex, floors := flushed.Snapshot.DurableIndex(), flushed.Snapshot.DurableFloors()
+		if isDiskFull {
+			lastIndex = flushed.Snapshot.SealedIndex()
 		}
 		// A segment from a peer may reflect a deletion that the flush did not reach.
-		if flushed.Snapshot.DurableIndex() >= max(confirmed.Index, flushed.Snapshot.MinReadableIndex()) && flushed.Snapshot.FindDirectoryEpoch(0) == directoryEpoch {
-			return flushed.Snapshot, Shard{
-				Floors: flushed.Snapshot.DurableFloors(), DirectoryEpoch: directoryEpoch, LacksRebuild: lacksRebuild, KeptShardEpoch: keptShardEpoch,
+		if lastIndex >= max(confirmed.Index, flushed.Snapshot.MinReadableIndex()) && flushed.Snapshot.FindDirectoryEpoch(0) == directoryEpoch {
+			if isDiskFull {
+				if unflushed, floors, err = flushed.Snapshot.EncodeFrozen(); err != nil {
+					flushed.Snapshot.Release()
+					return nil, nil, Shard{}, err
+				}
+			}
+			return flushed.Snapshot, unflushed, Shard{
+				Floors: floors, DirectoryEpoch: directoryEpoch, LacksRebuild: lacksRebuild, KeptShardEpoch: keptShardEpoch,
 				ShardCount: flushed.Snapshot.FindShardCount(),
 			}, nil
 		}
@@ -151,9 +164,12 @@ func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.Shar
 }
 
 func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request peerRequest) error {
-	snapshot, listing, err := takeDurableSnapshot(ctx, engine, request.Shard)
+	snapshot, unflushed, listing, err := takeDurableSnapshot(ctx, engine, request.Shard)
 	if err != nil {
 		return err
+	}
+	for _, pin := range unflushed {
+		defer pin.Release()
 	}
 	pinned, err := snapshot.PinRollups()
 	if err != nil {
@@ -162,12 +178,12 @@ func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request 
 	}
 	// With stubs and derived rollups, a restore reads no object. Without the latter, it computes them again.
 	stubs := snapshot.PinStubs()
-	if len(stubs) > 0 {
+	if len(stubs) > 0 && len(unflushed) == 0 { // The copy describes the state of the segments on disk.
 		if described, derived, err := snapshot.PinRollupCopy(); err == nil {
 			listing.DerivedRollups, pinned = described.Encode(nil), append(pinned, derived...)
 		}
 	}
-	pinned = slices.Concat(pinned, snapshot.PinSegments(ctx), stubs)
+	pinned = slices.Concat(pinned, snapshot.PinSegments(ctx), unflushed, stubs)
 	snapshot.Release()
 	isPresent := map[Hash]bool{}
 	for _, hash := range request.Present {

@@ -204,7 +204,7 @@ func TestCommandsOnAFullDiskNameTheRemedy(t *testing.T) {
 	runInParallel(t)
 	cluster, free := startSingleNodeWithFullDisk(t)
 	node := cluster.Nodes[0]
-	commands := [][]string{{"delete", `{turbine="t0"}`, "--confirm"}, {"verify"}, {"backup", t.TempDir()}, {"node", "force-recovery"}}
+	commands := [][]string{{"delete", `{turbine="t0"}`, "--confirm"}, {"verify"}, {"node", "force-recovery"}}
 	var runs sync.WaitGroup
 	for _, arguments := range commands {
 		runs.Go(func() {
@@ -214,7 +214,9 @@ func TestCommandsOnAFullDiskNameTheRemedy(t *testing.T) {
 			}
 		})
 	}
+	_, err := node.Run("backup", t.TempDir()) // It needs no space on the node.
 	runs.Wait()
+	requireNoError(t, err)
 	free()
 	for _, arguments := range commands {
 		cluster.WaitUntil(fmt.Sprint(arguments, " succeeds"), func() error {

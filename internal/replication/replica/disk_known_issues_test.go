@@ -119,20 +119,3 @@ func TestKnownIssueDeletionDoesNotFreeADiskThatABurstHasFilled(t *testing.T) {
 	m.runSeconds(15)
 	knownissue.ExpectFailure(t, m.nodes[leaderNode].DiskStatus().WriteFailure)
 }
-
-// A backup waits for FlushOrResign on the leader, which needs space.
-func TestKnownIssueBackupWaitsForAFlushOnFullDisks(t *testing.T) {
-	m := newBurstMesh(t)
-	result := errors.New("no replica has finished the flush for a backup within 5 s")
-	for _, h := range m.nodes[followerNode:] {
-		isFlushed, err := h.FlushOrResign(remoteShard)
-		for second := 0; second < 5 && err == nil; second++ {
-			var isDone bool
-			if isDone, err = isFlushed(); isDone {
-				result = nil
-			}
-			m.runSeconds(1)
-		}
-	}
-	knownissue.ExpectFailure(t, result)
-}

@@ -31,9 +31,7 @@ func (s *Store) flushOldest() error {
 	// A failure to delete is reported by Merge, which NeedsMerge then requests.
 	defer func() { _ = s.versions.RemoveObsolete() }()
 	stored, err := s.versions.CreateSegment(s.shared.options.Now().Unix(), func(file vfs.File) (segment.Result, error) {
-		flusher := s.shared.flushWorkspaces.Get()
-		result, err := flusher.WriteSegment(file, table, s.catalog.Load(), s.shared.options.BlockRows, s.shared.options.Format)
-		s.shared.flushWorkspaces.Put(flusher, flusher.SumCapacity())
+		result, err := s.writeMemtable(file, table)
 		s.shared.flushBytes.Add(result.Size)
 		return result, err
 	})
@@ -47,6 +45,14 @@ func (s *Store) flushOldest() error {
 	failpoint.Reach(failpoint.BeforeManifestSwitch)
 	defer failpoint.Reach(failpoint.AfterManifestSwitch)
 	return s.commitSegment(stored, nil)
+}
+
+// writeMemtable writes a frozen table as a segment. It requires flushMutex.
+func (s *Store) writeMemtable(file vfs.File, table *memtable.Table) (segment.Result, error) {
+	flusher := s.shared.flushWorkspaces.Get()
+	result, err := flusher.WriteSegment(file, table, s.catalog.Load(), s.shared.options.BlockRows, s.shared.options.Format)
+	s.shared.flushWorkspaces.Put(flusher, flusher.SumCapacity())
+	return result, err
 }
 
 // commitSegment durably adds a synced segment to the store, and drops the frozen memtables that it covers. If install is not

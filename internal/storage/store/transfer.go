@@ -108,6 +108,7 @@ type PinnedSegment struct {
 	file       *segment.File   // That of stored, or its object.
 	objectCtx  context.Context // Nil unless file is an object.
 	descriptor Descriptor
+	inMemory   *memoryFile // Replaces store, stored and file in a result of EncodeFrozen.
 }
 
 // PinSegment returns the intact segment that covers index and reaches furthest, or nil.
@@ -178,7 +179,12 @@ func (s *Store) pinFile(stored *manifest.StoredFile, descriptor Descriptor) *Pin
 func (p *PinnedSegment) Descriptor() Descriptor { return p.descriptor }
 
 // Listing returns that of a stub, or nil.
-func (p *PinnedSegment) Listing() *segment.Listing { return p.file.Listing }
+func (p *PinnedSegment) Listing() *segment.Listing {
+	if p.inMemory != nil {
+		return nil
+	}
+	return p.file.Listing
+}
 
 // CopyStubBody writes the body of a stub to dst.
 func (p *PinnedSegment) CopyStubBody(dst io.Writer) error { return p.file.CopyStubBody(dst) }
@@ -188,7 +194,7 @@ func (p *PinnedSegment) CheckDamage() error {
 	if p.objectCtx != nil {
 		return p.stored.ObjectFault()
 	}
-	if p.file.Damaged() {
+	if p.inMemory == nil && p.file.Damaged() {
 		return p.store.describeDamage(p.stored)
 	}
 	return nil
@@ -200,6 +206,9 @@ func (p *PinnedSegment) ReadFile(file int, offset int64, dst []byte) (int, error
 	if file != 0 {
 		return 0, fmt.Errorf("file index %d is out of range: the segment has one file", file)
 	}
+	if p.inMemory != nil {
+		return copy(dst, p.inMemory.data[min(offset, int64(len(p.inMemory.data))):]), nil
+	}
 	count, err := p.file.ReadVerified(dst, offset)
 	if p.objectCtx != nil && errors.Is(err, segment.ErrObjectLost) { // A read through the stub records the fault.
 		_ = p.stored.VerifyObject(p.objectCtx, offset, offset+int64(len(dst)), func() {})
@@ -209,6 +218,10 @@ func (p *PinnedSegment) ReadFile(file int, offset int64, dst []byte) (int, error
 
 // Release unpins the segment. Further calls do nothing.
 func (p *PinnedSegment) Release() {
+	if p.inMemory != nil {
+		p.inMemory.data = nil
+		p.inMemory.reservation.Release()
+	}
 	if p.store != nil {
 		p.store.versions.UnpinFile(p.stored)
 		p.store = nil
