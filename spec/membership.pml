@@ -1,6 +1,6 @@
 /*
- * Membership change in one group: learners, promotion, removal, elections and
- * crashes in mid-move, and the recovery of members and of removed replicas that
+ * Membership change in one group: learners, promotion, joint memberships, removal,
+ * elections and crashes in mid-move, and the recovery of members and of removed replicas that
  * return on old or empty disks. README.md lists the abstractions and the bounds.
  *
  * All entries ever appended form a tree, and a log is the path to one of them.
@@ -21,6 +21,9 @@
 #endif
 #ifndef CANCELS
 #define CANCELS 1 /* 0 promotes every learner, which leaves room for two moves. */
+#endif
+#ifndef JOINT
+#define JOINT 0 /* 1 makes each promotion into an odd number of voters joint. 2 allows both kinds of promotion. */
 #endif
 #ifndef SLOW_POLLS
 #define SLOW_POLLS 0 /* 1 lets one poll at a time overlap other steps. */
@@ -48,7 +51,8 @@ typedef Entry {
 	unsigned joined_count : 3; /* The replicas that have ever been members in this log. */
 	unsigned voters : 5;
 	unsigned learners : 5;
-	unsigned index : 4
+	unsigned index : 4;
+	unsigned outgoing : 3      /* In a joint membership, 1 + the voter that the newest voter replaces; otherwise 0. */
 };
 
 typedef Replica {
@@ -82,6 +86,17 @@ hidden byte i, peer, ancestor, next;
 #define actor _pid
 #define LAST(r) entry[replica[r].log]
 #define MEMBERS(e) (entry[e].voters | entry[e].learners)
+#define OUTGOING(e) (BIT(entry[e].outgoing) >> 1)
+#define INCOMING(e) (entry[e].outgoing == 0 -> 0 : (HAS(entry[e].voters, 4) -> BIT(4) : BIT(3)))
+#if defined(COUNT_ONLY_NEW_VOTERS)
+#define IS_QUORUM(set, e) IS_MAJORITY(set, entry[e].voters & ~OUTGOING(e))
+#elif defined(COUNT_ONLY_OLD_VOTERS)
+#define IS_QUORUM(set, e) IS_MAJORITY(set, entry[e].voters & ~INCOMING(e))
+#elif JOINT
+#define IS_QUORUM(set, e) (IS_MAJORITY(set, entry[e].voters & ~OUTGOING(e)) && IS_MAJORITY(set, entry[e].voters & ~INCOMING(e)))
+#else
+#define IS_QUORUM(set, e) IS_MAJORITY(set, entry[e].voters)
+#endif
 #define POSITION(e) (entry[e].term * 16 + entry[e].index)
 #define IS_REMOVED(r) ((r) < entry[committed].joined_count && !HAS(MEMBERS(committed), r))
 
@@ -123,21 +138,35 @@ inline append_entry(r) {
 	entry[entry_count].parent = replica[r].log; entry[entry_count].membership = LAST(r).membership;
 	entry[entry_count].term = replica[r].term; entry[entry_count].index = LAST(r).index + 1;
 	entry[entry_count].voters = LAST(r).voters; entry[entry_count].learners = LAST(r).learners;
-	entry[entry_count].joined_count = LAST(r).joined_count;
+	entry[entry_count].joined_count = LAST(r).joined_count; entry[entry_count].outgoing = LAST(r).outgoing;
 	replica[r].log = entry_count;
 	replica[r].replies = BIT(r); replica[r].is_unsynced = 1; replica[r].is_committed = 0
 }
 
-/* Adds, promotes or removes peer. */
-inline change_membership(is_promotion) {
-	append_entry(actor);
+inline apply_change(is_promotion, new_outgoing) {
+	LAST(actor).outgoing = (is_promotion || HAS(LAST(actor).voters, peer) -> new_outgoing : LAST(actor).outgoing);
 	if
 	:: is_promotion -> LAST(actor).voters = LAST(actor).voters | BIT(peer); LAST(actor).learners = 0
 	:: !is_promotion && peer == LAST(actor).joined_count -> LAST(actor).learners = BIT(peer); LAST(actor).joined_count++
 	:: else -> LAST(actor).voters = LAST(actor).voters & ~BIT(peer); LAST(actor).learners = LAST(actor).learners & ~BIT(peer)
+	fi
+}
+
+#ifdef CHANGE_ANY_VOTER_WHILE_JOINT
+#define MUST_LEAVE_JOINT(r) false
+#else
+#define MUST_LEAVE_JOINT(r) (LAST(actor).outgoing != 0 && !HAS(OUTGOING(replica[actor].log) | INCOMING(replica[actor].log), r))
+#endif
+
+/* Adds, promotes or removes peer. A promotion is joint unless new_outgoing is 0. */
+inline change_membership(is_promotion, new_outgoing) {
+	append_entry(actor);
+	if
+	:: (is_promotion || HAS(LAST(actor).voters, peer)) && MUST_LEAVE_JOINT(peer) -> LAST(actor).outgoing = 0
+	:: else -> apply_change(is_promotion, new_outgoing)
 	fi;
 	LAST(actor).membership = entry_count; replica[actor].membership_acks = BIT(actor);
-	printf("%d appends entry %d: voters=%x learners=%x\n", actor, entry_count, LAST(actor).voters, LAST(actor).learners)
+	printf("%d appends entry %d: voters=%x learners=%x outgoing=%x\n", actor, entry_count, LAST(actor).voters, LAST(actor).learners, OUTGOING(entry_count))
 }
 
 #define MAY_CHANGE (replica[actor].role == LEADER && replica[actor].is_committed && entry_count < MAX_ENTRIES)
@@ -145,7 +174,7 @@ inline change_membership(is_promotion) {
 #ifdef REMOVE_WHILE_VOTER_LAGS
 #define MAY_REMOVE_VOTER(r) true
 #else
-#define MAY_REMOVE_VOTER(r) ((LAST(actor).voters & ~BIT(r) & ~replica[actor].membership_acks) == 0)
+#define MAY_REMOVE_VOTER(r) (HAS(INCOMING(replica[actor].log), r) || (LAST(actor).voters & ~BIT(r) & ~replica[actor].membership_acks) == 0)
 #endif
 
 #ifdef PROMOTE_LAGGING_LEARNER
@@ -225,7 +254,7 @@ inline become_leader() {
 
 #define MAY_CAMPAIGN (!replica[actor].is_recovering && HAS(LAST(actor).voters, actor))
 /* The first leader needs the vote of every founder. */
-#define WINS_WITH(grants) (IS_MAJORITY(grants, LAST(actor).voters) && (replica[actor].log != 0 || (grants) == FOUNDERS))
+#define WINS_WITH(grants) (IS_QUORUM(grants, replica[actor].log) && (replica[actor].log != 0 || (grants) == FOUNDERS))
 
 /* Sets peers to actor and the voters that would vote for it. */
 inline find_supporters(new_term) {
@@ -258,18 +287,24 @@ inline run_election() {
 
 #define IS_LEADING (replica[actor].role == LEADER && LAST(actor).term == replica[actor].term)
 
+#define HAS_ODD_VOTER_COUNT (COUNT(LAST(actor).voters) % 2 == 1)
+
 #define STEPS_WITH_PEER(r) \
 	:: d_step { SLOW_ELECTIONS && replica[actor].role == CANDIDATE && HAS(LAST(actor).voters, r) && WOULD_VOTE(r, replica[actor].term) -> grant_vote(r) } \
 	:: d_step { \
 		IS_LEADING && r != actor && HAS(MEMBERS(replica[actor].log), r) && !replica[r].is_polling && replica[r].term <= replica[actor].term -> \
 		peer = r; replicate() \
 	} \
-	:: d_step { MAY_CHANGE && r == LAST(actor).joined_count && LAST(actor).learners == 0 -> peer = r; change_membership(false) } \
-	:: d_step { MAY_CHANGE && HAS(LAST(actor).learners, r) && MAY_PROMOTE(r) -> peer = r; change_membership(true) } \
+	:: d_step { MAY_CHANGE && r == LAST(actor).joined_count && LAST(actor).learners == 0 -> peer = r; change_membership(false, 0) } \
+	:: d_step { MAY_CHANGE && HAS(LAST(actor).learners, r) && MAY_PROMOTE(r) && (JOINT != 1 || !HAS_ODD_VOTER_COUNT) -> peer = r; change_membership(true, 0) } \
+	:: d_step { \
+		JOINT && MAY_CHANGE && HAS_ODD_VOTER_COUNT && HAS(LAST(actor).voters, r) && LAST(actor).learners != 0 && MAY_PROMOTE(LAST(actor).joined_count - 1) -> \
+		peer = LAST(actor).joined_count - 1; change_membership(true, r + 1) \
+	} \
 	:: d_step { \
 		MAY_CHANGE && r != actor && \
 		(CANCELS && HAS(LAST(actor).learners, r) || HAS(LAST(actor).voters, r) && COUNT(LAST(actor).voters) > MIN_VOTERS && MAY_REMOVE_VOTER(r)) -> \
-		peer = r; change_membership(false) \
+		peer = r; change_membership(false, 0) \
 	}
 
 active [REPLICA_COUNT] proctype run_replica() {
@@ -304,7 +339,7 @@ active [REPLICA_COUNT] proctype run_replica() {
 	}
 #endif
 	:: d_step { MAY_CAMPAIGN -> check_next_election() }
-	:: d_step { IS_LEADING && IS_MAJORITY(replica[actor].replies, LAST(actor).voters) -> commit() }
+	:: d_step { IS_LEADING && IS_QUORUM(replica[actor].replies, replica[actor].log) -> commit() }
 	:: d_step {
 		replica[actor].is_unsynced ->
 		printf("%d crashes before it syncs entry %d\n", actor, replica[actor].log);

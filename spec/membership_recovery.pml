@@ -91,9 +91,9 @@ inline collect_report(p, reporter) {
 
 inline list_membership(p, e) {
 	awaited = awaited | AWAITED_IN(e) | MEMBERS(e) & BIT(actor);
-	is_confirmed_learner = is_confirmed_learner && !HAS(entry[e].voters, actor) && IS_MAJORITY(poll[p].trusted, entry[e].voters);
+	is_confirmed_learner = is_confirmed_learner && !HAS(entry[e].voters, actor) && IS_QUORUM(poll[p].trusted, e);
 	listed_voters = listed_voters | entry[e].voters;
-	needs_placement = needs_placement || !IS_MAJORITY(poll[p].trusted, entry[e].voters)
+	needs_placement = needs_placement || !IS_QUORUM(poll[p].trusted, e)
 }
 
 /* Ends the poll if its reports suffice. If `choice` is set, they carry every commit position that they can. */
@@ -127,7 +127,7 @@ inline evaluate_reports(p) {
 		fi
 	}
 #ifdef TRUST_COMMITTED_MAJORITY
-	needs_placement = !IS_MAJORITY(poll[p].trusted, entry[known].voters);
+	needs_placement = !IS_QUORUM(poll[p].trusted, known);
 #endif
 	new_floor = (POSITION(known) > POSITION(replica[actor].reported_commit) -> known : replica[actor].reported_commit);
 	next = new_floor;

@@ -8,6 +8,10 @@
 #define MAX_CHANGES 2
 #endif
 
+#ifndef JOINT
+#define JOINT 0 /* 1 lets an addition to an odd number of voters be joint. */
+#endif
+
 #define COUNT (VOTER_COUNT + 1)
 #define OWNER 0
 #define NOBODY 7
@@ -15,9 +19,13 @@
 #define HAS(set, r) (((set) >> (r)) & 1)
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
 #define IS_MAJORITY(set, members) (2 * SIZE((set) & (members)) > SIZE(members))
+#define IS_QUORUM(set, n) (IS_MAJORITY(set, voters[n] & ~outgoing[n]) && IS_MAJORITY(set, voters[n] & ~INCOMING(n)))
+#define INCOMING(n) (outgoing[n] != 0 -> BIT(VOTER_COUNT) : 0)
 
 /* The committed memberships, and the last one that each disk holds. Removed replicas keep running. */
 byte voters[MAX_CHANGES + 1];
+/* The bit of the voter that a joint membership replaces, or 0. */
+byte outgoing[MAX_CHANGES + 1];
 byte change_count, former_voters;
 byte known[COUNT];
 /* Removed replicas on old disks. They are recovering, so they report that and hold no token. */
@@ -26,7 +34,7 @@ byte holder = NOBODY, copy_known;
 bit is_stopped, is_token_held;
 /* The owner has worked since the disk with the token was copied. */
 bit is_copy_outdated;
-byte a, peers;
+byte a, peers, replaced;
 hidden byte i, newest, next_voters;
 
 inline find_newest(own) {
@@ -37,7 +45,7 @@ inline find_newest(own) {
 #ifdef REDEEM_WITH_HOLDER_ALONE
 #define HAS_REPORTS true
 #else
-#define HAS_REPORTS IS_MAJORITY(peers & ~restored | BIT(OWNER), voters[newest])
+#define HAS_REPORTS IS_QUORUM(peers & ~restored | BIT(OWNER), newest)
 #endif
 #ifdef REDEEM_FROM_REMOVED_HOLDER
 #define IS_HOLDER_A_VOTER true
@@ -45,15 +53,19 @@ inline find_newest(own) {
 #define IS_HOLDER_A_VOTER HAS(voters[newest], holder)
 #endif
 
+/* Before any voter but its outgoing or incoming one changes, a joint membership becomes a plain one of the same voters. */
+#define NEXT_VOTERS (outgoing[change_count] != 0 && !HAS(outgoing[change_count] | INCOMING(change_count), a) -> voters[change_count] : voters[change_count] ^ BIT(a))
+#define NEXT_OUTGOING (a == VOTER_COUNT && !HAS(voters[change_count], a) && SIZE(voters[change_count]) % 2 == 1 -> BIT(replaced) >> 1 & voters[change_count] : 0)
+
 inline step() {
 	if
 	/* peers commit the addition or removal of a. The rules that delay a removal are left out, which only adds behavior. */
 	:: d_step {
 		change_count < MAX_CHANGES && a != OWNER && !HAS(former_voters, a) && !(peers & restored) && !(is_stopped && HAS(peers, OWNER)) &&
-		IS_MAJORITY(peers, voters[change_count] ^ BIT(a)) ->
-		next_voters = voters[change_count] ^ BIT(a);
+		IS_MAJORITY(peers, NEXT_VOTERS & ~NEXT_OUTGOING) && (NEXT_OUTGOING == 0 || IS_MAJORITY(peers, voters[change_count])) ->
+		next_voters = NEXT_VOTERS; outgoing[change_count + 1] = NEXT_OUTGOING;
 		printf("%d changes: voters=%d peers=%d\n", a, next_voters, peers);
-		former_voters = former_voters | voters[change_count] & BIT(a);
+		former_voters = former_voters | voters[change_count] & ~next_voters;
 		change_count++; voters[change_count] = next_voters;
 		/* A removed replica need not hear of its removal. */
 		for (i : 0 .. COUNT - 1) { known[i] = (HAS(peers & next_voters, i) -> change_count : known[i]) }
@@ -106,8 +118,11 @@ active proctype group() {
 	do
 	:: atomic {
 		select (a : 0 .. COUNT - 1); select (peers : 0 .. BIT(COUNT) - 1);
+#if JOINT
+		select (replaced : 0 .. VOTER_COUNT);
+#endif
 		step();
-		a = 0; peers = 0
+		a = 0; peers = 0; replaced = 0
 	}
 	od
 }
