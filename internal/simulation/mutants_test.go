@@ -16,10 +16,10 @@ var mutants = []mutant{
 	}},
 	{"one report ends the poll", "replication/consensus.TestOldDiskFormsNoMajority", true, []substitution{
 		{"replication/consensus/recovery.go", "len(r.AwaitedPeers()) > 0 && (", "len(r.AwaitedPeers()) > 1 && ("},
-		{"replication/consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"}, // It would await the other report too.
+		{"replication/consensus/placement.go", "!membership.HasQuorum(isTrusted)", "isTrusted == nil"}, // It would await the other report too.
 	}},
 	{"recovery needs no placement", "simulation.TestFormerVotersOnOldDisksElectNoLeader", false, []substitution{
-		{"replication/consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"},
+		{"replication/consensus/placement.go", "!membership.HasQuorum(isTrusted)", "isTrusted == nil"},
 	}},
 	{"any empty disk founds without the placement", "simulation.TestFormerVotersOnDisksFromBeforeTheFoundingElectNoLeader", false, []substitution{
 		{"replication/replica/open.go", "if h.options.IsFoundingProcess {", "if true {"},
@@ -289,7 +289,7 @@ var mutants = []mutant{
 		{"replication/replica/peer_latency.go", "overloadElectionTicks = 2 * ElectionTicks", "overloadElectionTicks = 0"},
 	}},
 	{"slow leader stays", "simulation.TestSlowLeaderIsReplacedUntilItIsFastAgain", false, []substitution{
-		{"replication/replica/slow_leaders.go", "return count > len(membership.Voters)/2", "return false"},
+		{"replication/replica/slow_leaders.go", "return membership.HasQuorum(isAgainst)", "return isAgainst == nil"},
 	}},
 	{"latency is not compared with that of other peers", "simulation.TestSlownessOfAllNodesMovesNoLeader", false, []substitution{
 		{"replication/replica/peer_latency.go", "m.referenceTicks[(len(m.referenceTicks)-2)/2]", "0.0"},

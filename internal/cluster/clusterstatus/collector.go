@@ -146,6 +146,9 @@ func buildShardStatus(observed *observation.Snapshot, group *clustermap.Group, e
 		status.WidestTag = leader.WidestTag
 		status.IsNearSeriesLimit = leader.Has(observation.NearSeriesLimit)
 		status.IsAtDiskReserve = leader.Has(observation.AtDiskReserve)
+		if leader.Incoming != 0 {
+			status.outgoingNode, status.incomingNode = m.NodeName(leader.Outgoing.Node()), m.NodeName(leader.Incoming.Node())
+		}
 	}
 	if group.Move.Add != 0 {
 		status.MovingTo = m.NodeName(group.Move.Add.Node())

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 )
 
 const (
@@ -49,21 +50,24 @@ func (list *problemList) addSetAsideReplicas(s Status) {
 // listBlockingDisks returns the nodes with a disk failure without which shard has no majority.
 // They answer heartbeats, so the shard may have a leader that commits nothing.
 func listBlockingDisks(shard ShardStatus, failedNodes []string) (names []string) {
-	voterCount, workingCount := 0, 0
+	var voters, working []string
 	for _, replica := range shard.Replicas {
 		if replica.State == ReplicaLearner {
 			continue
 		}
-		voterCount++
+		voters = append(voters, replica.Node)
 		switch {
 		case slices.Contains([]ReplicaState{ReplicaDown, ReplicaMissing, ReplicaDiverged, ReplicaRecovering}, replica.State):
 		case slices.Contains(failedNodes, replica.Node):
 			names = append(names, replica.Node)
 		default:
-			workingCount++
+			working = append(working, replica.Node)
 		}
 	}
-	if workingCount > voterCount/2 || workingCount+len(names) <= voterCount/2 {
+	hasQuorum := func(nodes []string) bool {
+		return consensus.HasQuorum(voters, shard.outgoingNode, shard.incomingNode, func(node string) bool { return slices.Contains(nodes, node) })
+	}
+	if hasQuorum(working) || !hasQuorum(slices.Concat(working, names)) {
 		return nil
 	}
 	slices.Sort(names)

@@ -95,6 +95,8 @@ type ShardStatus struct {
 	MovingFrom string              `json:"moving_from,omitempty"`
 	MovingTo   string              `json:"moving_to,omitempty"`
 	MoveWait   *placement.MoveWait `json:"move_wait,omitempty"`
+	// outgoingNode and incomingNode hold the voters that make the membership of the leader joint, if it is.
+	outgoingNode, incomingNode string
 }
 
 // ReplicaState is the condition of a replica in a Status.

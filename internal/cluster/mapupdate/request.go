@@ -2,10 +2,13 @@ package mapupdate
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 )
 
 // Procedure asks the controller for one change of the map.
@@ -63,7 +66,7 @@ func swapRecord(next *clustermap.Map, swap RecordSwap) error {
 	return nil
 }
 
-// setNodeState refuses to drain or remove a node unless all of its replicas can be rebuilt elsewhere.
+// setNodeState refuses to drain or remove a node unless all of its replicas, and those that earlier drains still have to move, can be rebuilt elsewhere.
 func setNodeState(next *clustermap.Map, observed *observation.Snapshot, name string, state clustermap.NodeState) error {
 	node := next.FindNode(name)
 	if node == nil {
@@ -79,18 +82,29 @@ func setNodeState(next *clustermap.Map, observed *observation.Snapshot, name str
 			remainingCount++
 		}
 	}
+	isPossibleTarget := node.State == clustermap.NodeActive && observed.Reports[node.ID] != nil
+	isEvicted := func(id topology.ReplicaID) bool {
+		other := next.Node(id.Node())
+		return other != nil && other.State != clustermap.NodeActive
+	}
 	for index := range observed.Map.Groups {
 		group := &observed.Map.Groups[index]
-		if group.ReplicaOn(node.ID) == 0 {
-			continue
-		}
-		if requiredCount := min(clustermap.ReplicationFactor, len(group.Replicas)); remainingCount < requiredCount {
+		hasReplica := group.ReplicaOn(node.ID) != 0
+		isNeeded := hasReplica || isPossibleTarget && slices.ContainsFunc(group.Replicas, isEvicted)
+		if requiredCount := min(clustermap.ReplicationFactor, len(group.Replicas)); isNeeded && remainingCount < requiredCount {
 			return rpc.Refusef("without node %q, %d reachable active nodes would remain for %d replicas per shard; add a node first",
 				name, remainingCount, requiredCount)
 		}
-		if healthyCount := observed.CountHealthy(group); healthyCount <= len(group.Replicas)/2 {
+		if !hasReplica {
+			continue
+		}
+		membership := consensus.Membership{Voters: group.Replicas}
+		if leader := observed.FindLeader(group.Shard); leader != nil && observation.IsRecordOf(group, leader) {
+			membership.Outgoing, membership.Incoming = leader.Outgoing, leader.Incoming
+		}
+		if !membership.HasQuorum(func(id topology.ReplicaID) bool { return observed.IsHealthy(group.Shard, id) }) {
 			return rpc.Refusef("shard %s on node %q has no majority: %d of %d replicas are healthy; restart its nodes or use force-recovery first",
-				clustermap.FormatShard(group.Shard), name, healthyCount, len(group.Replicas))
+				clustermap.FormatShard(group.Shard), name, observed.CountHealthy(group), len(group.Replicas))
 		}
 	}
 	node.State = state

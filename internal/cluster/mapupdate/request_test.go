@@ -23,3 +23,14 @@ func TestDrainIsRefusedWithoutMajorityOrSpareNode(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTargetOfAnEarlierDrainIsNotDrained(t *testing.T) {
+	for state, isRefused := range map[clustermap.NodeState]bool{clustermap.NodeActive: false, clustermap.NodeDraining: true} {
+		model := placementtest.NewModel(t, placementtest.NewMap(3, 1, 1, 1))
+		model.ClusterMap.AddNode(placementtest.NewNode(3, 1, 1))
+		model.ClusterMap.Node(1).State = state
+		if err := setNodeState(model.ClusterMap, model.BuildObservation(), "n4", clustermap.NodeDraining); rpc.IsRefusal(err) != isRefused {
+			t.Errorf("while n1 is %s, the drain of the empty n4 gave error %v, expected a refusal: %t", state, err, isRefused)
+		}
+	}
+}

@@ -78,6 +78,9 @@ type ReplicaReport struct {
 	DownloadedBytes int64                `json:"downloaded_bytes,omitempty"`
 	// Voters is the latest membership of a leader, or of a replica that knows no leader.
 	Voters []topology.ReplicaID `json:"voters,omitempty"`
+	// Outgoing and Incoming are those of Voters that make the membership joint, or zero.
+	Outgoing topology.ReplicaID `json:"outgoing,omitempty"`
+	Incoming topology.ReplicaID `json:"incoming,omitempty"`
 	// Only a leader reports the remaining fields.
 	AppliedBytes int64                `json:"applied_bytes,omitempty"`
 	SeriesCount  int64                `json:"series_count,omitempty"`
@@ -95,6 +98,11 @@ type MemberProgress struct {
 
 func (r *ReplicaReport) LogEnd() consensus.Position {
 	return consensus.Position{Index: r.LastIndex, Term: r.LastTerm}
+}
+
+// HasQuorum reports whether those of Voters for which isIncluded holds can elect a leader and commit.
+func (r *ReplicaReport) HasQuorum(isIncluded func(topology.ReplicaID) bool) bool {
+	return consensus.HasQuorum(r.Voters, r.Outgoing, r.Incoming, isIncluded)
 }
 
 func (r *ReplicaReport) FindProgress(id topology.ReplicaID) MemberProgress {
@@ -117,7 +125,7 @@ func NewReplicaReport(status replica.Status) ReplicaReport {
 		report.VouchRefusal = status.VouchRefusal.Error()
 	}
 	if status.IsLeader || status.Leader == 0 {
-		report.Voters = status.Membership.Voters
+		report.Voters, report.Outgoing, report.Incoming = status.Membership.Voters, status.Membership.Outgoing, status.Membership.Incoming
 	}
 	if status.IsLeader {
 		report.AppliedBytes = status.AppliedBytes

@@ -198,8 +198,12 @@ func (p *planner) planRepair(group *clustermap.Group) bool {
 	switch size := p.expectedSize(group.Shard); {
 	case len(group.Replicas) > size:
 		evicted = cmp.Or(p.findLostReplica(group), evicted, p.chooseSurplus(group))
+		incoming := p.observed.FindLeader(group.Shard).Incoming
+		if slices.Contains(group.Replicas, incoming) && p.isReplicaLost(incoming) { // Its removal is never blocked.
+			evicted = incoming
+		}
 		// With a second lost voter, only a new one can complete the confirmations of the removal.
-		if !IsRemovalBlocked(group.Replicas, evicted, p.isReplicaLost) {
+		if !IsRemovalBlocked(group.Replicas, evicted, incoming, p.isReplicaLost) {
 			p.startMove(group, 0, evicted)
 			return true
 		}
@@ -264,7 +268,8 @@ func (p *planner) chooseSurplus(group *clustermap.Group) topology.ReplicaID {
 }
 
 // IsRemovalBlocked reports whether too many of the voters besides removed are lost to confirm its removal.
-func IsRemovalBlocked(voters []topology.ReplicaID, removed topology.ReplicaID, isLost func(topology.ReplicaID) bool) bool {
+// incoming is the new voter of a joint membership, whose removal needs no confirmations, or zero.
+func IsRemovalBlocked(voters []topology.ReplicaID, removed, incoming topology.ReplicaID, isLost func(topology.ReplicaID) bool) bool {
 	working := slices.DeleteFunc(slices.Clone(voters), func(id topology.ReplicaID) bool { return id == removed || isLost(id) })
-	return len(working) < consensus.CountRemovalConfirmations(len(voters)-1)
+	return removed != incoming && len(working) < consensus.CountRemovalConfirmations(len(voters)-1)
 }

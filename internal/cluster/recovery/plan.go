@@ -269,11 +269,10 @@ func needsRolledBackVoter(observed *observation.Snapshot, group *clustermap.Grou
 	if newest == nil || len(newest.Voters) == 0 {
 		return false
 	}
-	remaining := slices.DeleteFunc(slices.Clone(newest.Voters), func(id topology.ReplicaID) bool {
+	return !newest.HasQuorum(func(id topology.ReplicaID) bool {
 		report := observed.FindReplica(group.Shard, id)
-		return report != nil && consensus.EpochOf(report.LastTerm) < group.Epoch
+		return report == nil || consensus.EpochOf(report.LastTerm) >= group.Epoch
 	})
-	return len(remaining) <= len(newest.Voters)/2
 }
 
 // isEmptied reports whether no member has a log, and every voter has lost its data. Such a voter may
@@ -322,10 +321,9 @@ func chooseSurvivor(observed *observation.Snapshot, group *clustermap.Group, new
 
 // hasHealthyMajority reports whether the voters in the newest log can elect a leader. The target of a move counts only once it is one of them.
 func hasHealthyMajority(observed *observation.Snapshot, group *clustermap.Group, newest *observation.ReplicaReport) bool {
-	voters := group.Members()
+	isHealthy := func(id topology.ReplicaID) bool { return observed.IsHealthy(group.Shard, id) }
 	if newest != nil && len(newest.Voters) > 0 {
-		voters = newest.Voters
+		return newest.HasQuorum(isHealthy)
 	}
-	healthyVoters := slices.DeleteFunc(slices.Clone(voters), func(id topology.ReplicaID) bool { return !observed.IsHealthy(group.Shard, id) })
-	return len(healthyVoters) > len(voters)/2
+	return consensus.Membership{Voters: group.Members()}.HasQuorum(isHealthy)
 }

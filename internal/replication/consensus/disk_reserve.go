@@ -25,10 +25,10 @@ func (r *Replica) NeedsDiskReserve() bool {
 		return false
 	}
 	membership := r.Membership()
-	lowCount, usableCount := 0, 1
+	lowCount, usable := 0, append(make([]topology.ReplicaID, 0, 8), r.id)
 	switch r.config.DiskLevel {
 	case DiskLow:
-		lowCount, usableCount = 1, 0
+		lowCount, usable = 1, usable[:0]
 	case DiskExhausted:
 		return true
 	}
@@ -38,10 +38,10 @@ func (r *Replica) NeedsDiskReserve() bool {
 		case follower.disk.level != DiskAmple:
 			lowCount++
 		case follower.state < stateSealing && (!follower.declinesTransfer || follower.isOnlySlow):
-			usableCount++
+			usable = append(usable, follower.id)
 		}
 	}
-	return lowCount > 0 && usableCount < membership.majority()
+	return lowCount > 0 && !membership.hasMajority(usable)
 }
 
 // followerDisk is a leader's knowledge of one follower's disk.

@@ -96,18 +96,26 @@ func (r *Replica) advanceCommit() {
 	}
 }
 
-// findMajorityValue returns the greatest value that a majority of the voters has reached.
+// findMajorityValue returns the greatest value that a quorum has reached.
 func findMajorityValue[Value ~uint64](r *Replica, own Value, valueOf func(*progress) Value) Value {
-	voters := r.log.memberships[len(r.log.memberships)-1].Voters
+	membership := &r.log.memberships[len(r.log.memberships)-1]
 	var buffer [8]Value
-	values := append(buffer[:0], own)
-	for _, follower := range r.leadership.followers {
-		if slices.Contains(voters, follower.id) {
-			values = append(values, valueOf(follower))
+	values := buffer[:0]
+	for _, id := range membership.Voters {
+		value := own
+		if id != r.id {
+			value = valueOf(r.findFollower(id))
+		}
+		values = append(values, value)
+	}
+	var greatest Value
+	for _, candidate := range values {
+		hasReached := func(id topology.ReplicaID) bool { return values[slices.Index(membership.Voters, id)] >= candidate }
+		if candidate > greatest && HasQuorum(membership.Voters, membership.Outgoing, membership.Incoming, hasReached) {
+			greatest = candidate
 		}
 	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
+	return greatest
 }
 
 // RequestRead returns a heartbeat round that starts after this call. It requires the leader role.
@@ -136,14 +144,9 @@ func (r *Replica) isActive(follower *progress) bool {
 // hasActiveMajority reports whether a majority of membership responds. If excluded
 // is not zero, it counts neither that replica nor those that wait for segments.
 func (r *Replica) hasActiveMajority(membership Membership, excluded topology.ReplicaID) bool {
-	count := 1
-	for _, follower := range r.leadership.followers {
-		if membership.IsVoter(follower.id) && r.isActive(follower) &&
-			(excluded == 0 || follower.id != excluded && follower.state == stateStreaming) {
-			count++
-		}
-	}
-	return count >= membership.majority()
+	return r.hasQuorumOfFollowers(membership, func(follower *progress) bool {
+		return r.isActive(follower) && (excluded == 0 || follower.id != excluded && follower.state == stateStreaming)
+	})
 }
 
 func (r *Replica) tickLeader() {

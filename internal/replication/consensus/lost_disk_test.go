@@ -63,7 +63,7 @@ func TestVoterThatJoinsLaterDetectsAStaleWitness(t *testing.T) {
 			c.install(D, A)
 		}
 		c.commit(A, C, D) // A confirms D, which therefore never hears from B.
-		for _, change := range []Change{{Promote, D}, {Remove, C}} {
+		for _, change := range []Change{{Kind: Promote, Replica: D}, {Kind: Remove, Replica: C}} {
 			c.commit(A, B, C, D)
 			c.proposeChange(A, change.Kind, change.Replica)
 		}

@@ -14,6 +14,8 @@ type Membership struct {
 	// Position is the entry that holds this membership; zero for the founding one.
 	Position         Position
 	Voters, Learners []topology.ReplicaID
+	// In a joint membership, the voter Incoming replaces the voter Outgoing; see HasQuorum. Otherwise both are zero.
+	Outgoing, Incoming topology.ReplicaID
 	// Lineages are those of the members, as the leader that appended the entry knew them.
 	Lineages []Lineage
 }
@@ -45,21 +47,17 @@ func findOnNode(ids []topology.ReplicaID, node topology.NodeID) topology.Replica
 
 func (m Membership) majority() int { return len(m.Voters)/2 + 1 }
 
-// hasMajority reports whether ids, which are distinct, include a majority of the voters.
-func (m Membership) hasMajority(ids []topology.ReplicaID) bool {
-	count := 0
-	for _, id := range ids {
-		if m.IsVoter(id) {
-			count++
-		}
-	}
-	return count >= m.majority()
-}
+// jointMarker is no replica's ID. In the encoded learners of a joint membership, it precedes Outgoing and Incoming.
+const jointMarker topology.ReplicaID = 0
 
 // Append appends the encoding of m, without its lineages, to dst.
 func (m Membership) Append(dst []byte) []byte {
 	dst = wire.AppendUvarints(dst, uint64(m.Position.Index), uint64(m.Position.Term))
-	for _, ids := range [][]topology.ReplicaID{m.Voters, m.Learners} {
+	learners := m.Learners
+	if m.Incoming != 0 {
+		learners = append(slices.Clip(learners), jointMarker, m.Outgoing, m.Incoming)
+	}
+	for _, ids := range [][]topology.ReplicaID{m.Voters, learners} {
 		dst = binary.AppendUvarint(dst, uint64(len(ids)))
 		for _, id := range ids {
 			dst = binary.AppendUvarint(dst, uint64(id))
@@ -75,6 +73,14 @@ func DecodeMembership(decoder *wire.Decoder) Membership {
 		for range decoder.Count() {
 			*ids = append(*ids, topology.ReplicaID(decoder.Uvarint()))
 		}
+	}
+	if index := slices.Index(m.Learners, jointMarker); index >= 0 {
+		pair := m.Learners[index+1:]
+		if len(pair) != 2 || pair[0] == pair[1] || slices.Contains(pair, 0) || !m.IsVoter(pair[0]) || !m.IsVoter(pair[1]) {
+			decoder.Fail()
+			return Membership{}
+		}
+		m.Learners, m.Outgoing, m.Incoming = m.Learners[:index:index], pair[0], pair[1]
 	}
 	return m
 }
@@ -116,10 +122,13 @@ const (
 type Change struct {
 	Kind    ChangeKind
 	Replica topology.ReplicaID
+	// Replaced is the voter that a move removes after this promotion, or zero.
+	Replaced topology.ReplicaID
 }
 
 // ProposeChange appends a membership entry and returns its index. If the
 // committed membership already reflects change, it returns that entry's index.
+// If change must follow the end of a joint membership, it appends that end and returns ErrChangePending.
 func (r *Replica) ProposeChange(change Change) (topology.LogIndex, error) {
 	if !r.IsReady() {
 		return 0, ErrNotLeader
@@ -133,6 +142,7 @@ func (r *Replica) ProposeChange(change Change) (topology.LogIndex, error) {
 		return slices.DeleteFunc(slices.Clone(ids), func(other topology.ReplicaID) bool { return other == id })
 	}
 	next := Membership{Voters: without(current.Voters), Learners: without(current.Learners)}
+	changesVoters := change.Kind == Promote || current.IsVoter(id)
 	switch {
 	case change.Kind == AddLearner && current.Contains(id),
 		change.Kind == Promote && current.IsVoter(id),
@@ -152,18 +162,41 @@ func (r *Replica) ProposeChange(change Change) (topology.LogIndex, error) {
 			return 0, ErrLearnerBehind
 		}
 		next.Voters = append(next.Voters, id)
+		// With an even number of voters before the promotion, a joint membership would tolerate fewer failures than a plain one.
+		if current.IsVoter(change.Replaced) && len(current.Voters)%2 == 1 && r.config.Format.Allows(topology.Format7) {
+			next.Outgoing, next.Incoming = change.Replaced, id
+		}
 	case id == r.id:
 		return 0, fmt.Errorf("cannot remove replica %v: it is the leader", id)
 	case current.IsVoter(id) && !r.hasActiveMajority(next, 0):
-		return 0, fmt.Errorf("cannot remove replica %v: fewer than %d of the remaining voters respond", id, next.majority())
-	case current.IsVoter(id) && !r.isMembershipReplicated(next.Voters):
+		return 0, fmt.Errorf("cannot remove replica %v: no majority of the remaining voters %v responds", id, next.Voters)
+	case current.IsVoter(id) && id != current.Incoming && !r.isMembershipReplicated(next.Voters):
 		return 0, ErrVoterBehind
+	}
+	switch {
+	case !changesVoters:
+		next.Outgoing, next.Incoming = current.Outgoing, current.Incoming
+	case current.Incoming != 0 && id != current.Outgoing && id != current.Incoming:
+		return 0, r.leaveJointMembership()
 	}
 	return r.appendMembership(next), nil
 }
 
+// leaveJointMembership appends a plain membership of the same voters, and returns the reason why the requested change must wait.
+// After a change of any voter but Outgoing or Incoming, two quorums could be disjoint: {A, B} of the
+// joint membership in which D replaces C of {A, B, C}, and {C, D} of {B, C, D}.
+func (r *Replica) leaveJointMembership() error {
+	plain := Membership{Voters: r.Membership().Voters, Learners: r.Membership().Learners}
+	if !r.hasActiveMajority(plain, 0) {
+		return fmt.Errorf("cannot leave the joint membership: no majority of the voters %v responds", plain.Voters)
+	}
+	r.appendMembership(plain)
+	return ErrChangePending
+}
+
 // isMembershipReplicated reports whether more than a majority of voters, or all of them, have synced the latest membership.
 // A removed replica is never rebuilt. If it and a minority of voters return on old disks, another voter must know better.
+// The removal of Incoming needs no such confirmation: it is a voter of no earlier membership, and all other voters stay.
 func (r *Replica) isMembershipReplicated(voters []topology.ReplicaID) bool {
 	count := 1
 	for _, follower := range r.leadership.followers {

@@ -99,13 +99,8 @@ func (r *Replica) needsPlacement() bool {
 	if r.recovery.isFounding && !slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.term > 0 }) {
 		return false
 	}
-	return slices.ContainsFunc(r.listReportedMemberships(), func(membership Membership) bool {
-		trustedCount := 0
-		for _, report := range r.recovery.reports {
-			if !report.isRecovering && membership.IsVoter(report.from) {
-				trustedCount++
-			}
-		}
-		return trustedCount < membership.majority()
-	})
+	isTrusted := func(id topology.ReplicaID) bool {
+		return slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.from == id && !other.isRecovering })
+	}
+	return slices.ContainsFunc(r.listReportedMemberships(), func(membership Membership) bool { return !membership.HasQuorum(isTrusted) })
 }

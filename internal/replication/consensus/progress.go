@@ -132,14 +132,9 @@ func (r *Replica) replicate() {
 func (r *Replica) isReadConfirmer(p *progress) bool {
 	membership := r.Membership()
 	self := r.id.Node()
-	rank := 1
-	for _, other := range r.leadership.followers {
-		isBefore := other.readRound > p.readRound || other.readRound == p.readRound && other.id.Node()-self < p.id.Node()-self
-		if isBefore && membership.IsVoter(other.id) {
-			rank++
-		}
-	}
-	return rank < membership.majority() && membership.IsVoter(p.id)
+	return membership.IsVoter(p.id) && !r.hasQuorumOfFollowers(membership, func(other *progress) bool {
+		return other.readRound > p.readRound || other.readRound == p.readRound && other.id.Node()-self < p.id.Node()-self
+	})
 }
 
 func (r *Replica) hasUnsentEntries(p *progress) bool {

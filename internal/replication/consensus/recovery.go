@@ -428,17 +428,17 @@ func (r *Replica) IsMajorityLost() bool {
 	isBeforeFirstTerm := !slices.ContainsFunc(reports, func(other report) bool { return other.term > r.config.RestoredTerm })
 	// Before the first election, term 0 is no evidence.
 	hasLog := slices.ContainsFunc(reports, func(other report) bool { return other.last.Index > 0 })
-	lostCount := 0
+	var lost []topology.ReplicaID
 	for _, report := range reports {
 		if membership.IsVoter(report.from) && (report.hasLostData || hasLog && report.term == 0 || r.isProvenOld(report)) {
-			lostCount++
+			lost = append(lost, report.from)
 		}
 	}
 	if isBeforeFirstTerm {
 		// The first election needs every founder, so one that has never voted on its first disk proves that there was none.
-		return lostCount > 0 && lostCount == len(membership.Voters)
+		return len(lost) > 0 && len(lost) == len(membership.Voters)
 	}
-	return lostCount >= membership.majority()
+	return membership.hasMajority(lost)
 }
 
 // isReportedMember is false for a replica that its group has removed, or that knows no group yet.

@@ -107,7 +107,7 @@ func TestOldDiskAndRemovedPeersFormNoSecondGroup(t *testing.T) {
 	members := []topology.ReplicaID{A, B, C}
 	for _, replacement := range [][2]topology.ReplicaID{{B, D}, {C, E}} {
 		members = append(members, replacement[1])
-		for _, change := range []Change{{AddLearner, replacement[1]}, {Promote, replacement[1]}, {Remove, replacement[0]}} {
+		for _, change := range []Change{{Kind: AddLearner, Replica: replacement[1]}, {Kind: Promote, Replica: replacement[1]}, {Kind: Remove, Replica: replacement[0]}} {
 			c.proposeChange(A, change.Kind, change.Replica)
 			c.tick(4, members...)
 		}
@@ -126,7 +126,7 @@ func TestRepeatedPollKeepsTheReportedCommit(t *testing.T) {
 	c := newCluster(t)
 	oldA := c.copyDisk(A)
 	oldC := c.copyDisk(C)
-	c.applyChanges([]topology.ReplicaID{A, C, D}, Change{AddLearner, D}, Change{Promote, D}, Change{Remove, B})
+	c.applyChanges([]topology.ReplicaID{A, C, D}, Change{Kind: AddLearner, Replica: D}, Change{Kind: Promote, Replica: D}, Change{Kind: Remove, Replica: B})
 	c.restore(C, oldC)
 	c.isHeld = func(m *Message) bool { return m.Kind != MessagePoll && m.Kind != MessageReport }
 	c.tick(8, A, B, C, D)
@@ -135,7 +135,7 @@ func TestRepeatedPollKeepsTheReportedCommit(t *testing.T) {
 	if n := c.nodes[C]; n.IsPolling() || !n.IsRecovering() {
 		t.Fatalf("C is polling: %t, recovering: %t; expected it to catch up", n.IsPolling(), n.IsRecovering())
 	}
-	c.applyChanges([]topology.ReplicaID{A, D, E}, Change{AddLearner, E}, Change{Promote, E}, Change{Remove, C}, Change{Remove, D})
+	c.applyChanges([]topology.ReplicaID{A, D, E}, Change{Kind: AddLearner, Replica: E}, Change{Kind: Promote, Replica: E}, Change{Kind: Remove, Replica: C}, Change{Kind: Remove, Replica: D})
 	c.placement = Placement{Replicas: []topology.ReplicaID{A, E}}
 	c.restore(A, oldA)
 	c.restore(D, DurableState{})
@@ -147,7 +147,7 @@ func TestOneInformedVoterStopsOldDisksOfAFormerMembership(t *testing.T) {
 	c := newCluster(t)
 	oldA := c.copyDisk(A)
 	oldB := c.copyDisk(B)
-	for _, change := range []Change{{AddLearner, D}, {Promote, D}, {Remove, B}} {
+	for _, change := range []Change{{Kind: AddLearner, Replica: D}, {Kind: Promote, Replica: D}, {Kind: Remove, Replica: B}} {
 		c.proposeChange(A, change.Kind, change.Replica)
 		c.tick(4, A, B, C, D)
 	}
@@ -341,7 +341,7 @@ func TestPromotionWaitsUntilTheLearnerHasSyncedTheMembership(t *testing.T) {
 			}
 		}
 	}
-	_, err := leader.ProposeChange(Change{Promote, D})
+	_, err := leader.ProposeChange(Change{Kind: Promote, Replica: D})
 	if !leader.IsFollowerCurrent(D) || !errors.Is(err, ErrLearnerBehind) {
 		t.Fatalf("promotion at index %d of %d returned %v, expected %v for a current learner (current: %t)",
 			c.nodes[D].LastIndex(), index, err, ErrLearnerBehind, leader.IsFollowerCurrent(D))
@@ -356,14 +356,14 @@ func TestPromotionWaitsUntilTheLearnerHasSyncedTheMembership(t *testing.T) {
 func TestTrustedMajorityMustCoverEveryReportedMembership(t *testing.T) {
 	c := newCluster(t)
 	oldA := c.copyDisk(A)
-	c.applyChanges([]topology.ReplicaID{A, C, D}, Change{AddLearner, D})
+	c.applyChanges([]topology.ReplicaID{A, C, D}, Change{Kind: AddLearner, Replica: D})
 	c.proposeChange(A, Promote, D)
 	c.run(A, C)
 	c.dropMessages()
 	c.tick(4, A, D)
 	c.dropMessages()
-	c.applyChanges([]topology.ReplicaID{A, D}, Change{Remove, B})
-	c.applyChanges([]topology.ReplicaID{A, D, E}, Change{AddLearner, E}, Change{Promote, E}, Change{Remove, C}, Change{Remove, D})
+	c.applyChanges([]topology.ReplicaID{A, D}, Change{Kind: Remove, Replica: B})
+	c.applyChanges([]topology.ReplicaID{A, D, E}, Change{Kind: AddLearner, Replica: E}, Change{Kind: Promote, Replica: E}, Change{Kind: Remove, Replica: C}, Change{Kind: Remove, Replica: D})
 	c.placement = Placement{Replicas: []topology.ReplicaID{A, E}}
 	c.restore(A, oldA)
 	c.restore(D, DurableState{})

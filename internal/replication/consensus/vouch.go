@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
 // Reasons for which Vouch is refused.
@@ -72,5 +74,5 @@ func (r *Replica) Vouch() error {
 func (r *Replica) hasMajorityOfReports() bool {
 	membership := r.reportedMembership()
 	silentVoters := r.removeReporters(slices.Clone(membership.Voters))
-	return len(membership.Voters)-len(silentVoters) >= membership.majority()
+	return membership.HasQuorum(func(id topology.ReplicaID) bool { return !slices.Contains(silentVoters, id) })
 }

@@ -102,15 +102,16 @@ func (l *leadership) handOver(g *group) bool {
 // selectSuccessors returns those of followers that can win an election, and would lead better than this node.
 // A successor's term deposes the leader at once, but votes need WAL space. A leader that stays still serves reads.
 func (l *leadership) selectSuccessors(g *group, followers []consensus.FollowerStatus) []consensus.FollowerStatus {
-	requiredCount := 1
-	if l.health.hasDiskFailed() {
-		requiredCount = len(g.core.Membership().Voters)/2 + 1
+	canSucceed := func(followers []consensus.FollowerStatus) bool {
+		return len(followers) > 0 && (!l.health.hasDiskFailed() || g.core.Membership().HasQuorum(func(id topology.ReplicaID) bool {
+			return slices.ContainsFunc(followers, func(follower consensus.FollowerStatus) bool { return follower.ID == id })
+		}))
 	}
 	followers = slices.DeleteFunc(followers, func(follower consensus.FollowerStatus) bool {
 		isWorse := follower.DeclinesTransfers && (!follower.IsOnlySlow || !l.health.refusesWrites())
 		return isWorse || follower.State != "current" || !g.core.Membership().IsVoter(follower.ID)
 	})
-	if len(followers) < requiredCount {
+	if !canSucceed(followers) {
 		return nil
 	}
 	// An idle follower does not know that its disk is full, so it must first persist an entry.
@@ -120,7 +121,7 @@ func (l *leadership) selectSuccessors(g *group, followers []consensus.FollowerSt
 	followers = slices.DeleteFunc(followers, func(follower consensus.FollowerStatus) bool {
 		return g.diskProbe.term == g.core.Term() && follower.MatchIndex < g.diskProbe.index
 	})
-	if len(followers) < requiredCount {
+	if !canSucceed(followers) {
 		return nil
 	}
 	return followers

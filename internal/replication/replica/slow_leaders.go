@@ -108,13 +108,11 @@ func (s *slowLeaders) hasMajorityAgainst(g *group, leader topology.NodeID) bool 
 	if !membership.IsVoter(g.core.ID()) || g.core.IsRecovering() {
 		return false
 	}
-	count := 0
-	for _, voter := range membership.Voters {
-		if node := voter.Node(); s.latency.findsSlow(node, leader) && (s.history[node].backoffTicks == 0 || s.isFitToLead(node)) {
-			count++
-		}
+	isAgainst := func(voter topology.ReplicaID) bool {
+		node := voter.Node()
+		return s.latency.findsSlow(node, leader) && (s.history[node].backoffTicks == 0 || s.isFitToLead(node))
 	}
-	return count > len(membership.Voters)/2
+	return membership.HasQuorum(isAgainst)
 }
 
 // startBackoff follows this node's own verdict on a leader. The election may be over before the verdicts of the others arrive.

@@ -46,7 +46,7 @@ func TestRemovalThatKeepsAFailedVoterIsSuperseded(t *testing.T) {
 	model.ClusterMap.Node(3).State = clustermap.NodeLeaving
 	group := model.ClusterMap.Group(0)
 	group.Move = clustermap.Move{Add: topology.NewReplicaID(4, 7), Remove: group.ReplicaOn(1)}
-	step := taskStep{Task: &Task{group: group}, state: NewState(0), current: model.ClusterMap}
+	step := taskStep{Task: &Task{group: group, leader: &observation.ReplicaReport{}}, state: NewState(0), current: model.ClusterMap}
 	observed := model.BuildObservation()
 	for _, failure := range []string{"", "input/output error"} {
 		observed.Reports[3].DiskFailure = failure
@@ -68,7 +68,7 @@ func TestTwoLostVotersOfFiveAreReplacedBeforeTheGroupShrinks(t *testing.T) {
 	if move := placementtest.FindMove(model.ComputePlan(), topology.MetadataShard); move.Target == 0 || !slices.Contains(lost, move.Remove) {
 		t.Errorf("move = %+v, expected one that replaces a lost voter", move)
 	}
-	step := taskStep{Task: &Task{group: group}, state: NewState(0), current: model.ClusterMap}
+	step := taskStep{Task: &Task{group: group, leader: &observation.ReplicaReport{}}, state: NewState(0), current: model.ClusterMap}
 	step.state.nodes.observe(model.BuildObservation(), time.Now())
 	group.Move = clustermap.Move{Remove: lost[0]}
 	if !step.isRemovalSuperseded() {

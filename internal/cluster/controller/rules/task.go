@@ -202,7 +202,7 @@ func (t taskStep) findStrayVoter() topology.ReplicaID {
 func (t taskStep) isRemovalSuperseded() bool {
 	isLost := func(id topology.ReplicaID) bool { return t.state.nodes.isReplicaLost(t.current, id) }
 	return !isLost(t.group.Move.Remove) && slices.ContainsFunc(t.group.Members(), isLost) ||
-		placement.IsRemovalBlocked(t.group.Members(), t.group.Move.Remove, isLost)
+		placement.IsRemovalBlocked(t.group.Members(), t.group.Move.Remove, t.leader.Incoming, isLost)
 }
 
 // inspectTarget cancels the move if its new replica is known to be lost or stalled, and otherwise asks that replica's node.
