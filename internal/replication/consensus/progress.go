@@ -156,7 +156,7 @@ func (r *Replica) sendEntries(p *progress) {
 	if acknowledged == 0 { // Nothing is confirmed in this term, and nothing before it is in flight.
 		acknowledged = min(previous, r.leadership.firstIndex-1)
 	}
-	room := r.config.WindowBytes - r.log.sizeBytes(acknowledged, previous)
+	room := r.findWindowRoom(p, acknowledged, last)
 	if room <= 0 {
 		return
 	}
@@ -240,7 +240,7 @@ func (r *Replica) handleRejection(p *progress, hint topology.LogIndex) {
 // Its rejection restarts replication; its acknowledgment replaces a lost one.
 func (r *Replica) resendLostAppends(p *progress) {
 	isStalled := p.match < r.log.lastIndex() && r.now-p.lastAdvance >= r.config.HeartbeatTicks
-	if p.state == stateProbing || isStalled && (p.state == stateStreaming || p.applied > p.match) {
+	if p.state == stateProbing || isStalled && (p.state == stateStreaming && p.match < p.next-1 || p.applied > p.match) {
 		r.sendProbe(p)
 	}
 }

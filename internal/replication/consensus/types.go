@@ -102,6 +102,8 @@ type Config struct {
 	ExtraElectionTicks uint64
 	// WindowBytes limits the unacknowledged entries sent to one follower.
 	WindowBytes int64
+	// FindLinkRoom, if set, returns how many more bytes of entries all groups together may send to node. TakeMessages calls it.
+	FindLinkRoom func(node topology.NodeID) int64
 	// SegmentGapBytes is the smallest gap for which a segment is considered
 	// while the entries are still available. Zero means never.
 	SegmentGapBytes int64

@@ -23,8 +23,12 @@ func (h *Host) collectMessages() {
 	for _, g := range h.sendQueue {
 		g.isQueuedForSend = false
 		if !g.isDropped {
+			h.linkWindows.sendingGroup = g
 			g.core.TakeMessages(func(message *consensus.Message) {
 				h.outbox.AddMessage(g.shard, message)
+				if len(message.Entries) > 0 {
+					h.linkWindows.recordAppend(message)
+				}
 				if isHeartbeatOrResponse(message) {
 					h.latency.probe(message.To.Node())
 				}
@@ -102,6 +106,16 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 			h.health.caughtUpTick = h.now + settleTicks
 		case frame.KindFlushBacklogNotice:
 			h.health.backlog.handleNotice()
+		case frame.KindReceiptRequest:
+			offset := decoder.Uvarint()
+			if decoder.Err() == nil {
+				h.outbox.AddReceipt(from, offset)
+			}
+		case frame.KindReceipt:
+			offset := decoder.Uvarint()
+			if decoder.Err() == nil {
+				h.linkWindows.handleReceipt(from, offset)
+			}
 		case frame.KindLatencyProbe:
 			probe := frame.DecodeLatencyProbe(&decoder)
 			if decoder.Err() == nil {
@@ -194,6 +208,7 @@ func (h *Host) HandleDisconnect(node topology.NodeID) {
 	// While all nodes are slow, they let connections time out without having failed.
 	h.suspectNode(node, h.latency.computeCommonExtraTicks() < ElectionTicks)
 	h.latency.handleDisconnect(node)
+	h.linkWindows.handleDisconnect(node)
 	h.router.HandleDisconnect(node)
 }
 

@@ -109,6 +109,7 @@ type Host struct {
 	proposals    *proposalHandler
 	deletions    *deletionResolver
 	latency      *latencyMonitor
+	linkWindows  *linkWindows
 	slowLeaders  *slowLeaders
 	health       *leaderHealth
 	leadership   *leadership
@@ -142,6 +143,8 @@ func newHost(options HostOptions, env Environment) *Host {
 	}
 	h.deletions.appendDeletion = h.proposals.appendDeletion
 	h.latency = &latencyMonitor{groupSet: set, persistence: h.persistence, byNode: map[topology.NodeID]*peerLatency{}}
+	h.linkWindows = &linkWindows{groupSet: set, byNode: map[topology.NodeID]*linkWindow{}}
+	set.config.FindLinkRoom = h.linkWindows.findRoom
 	h.slowLeaders = &slowLeaders{groupSet: set, latency: h.latency, history: map[topology.NodeID]slowHistory{}}
 	h.health = &leaderHealth{groupSet: set, maintenance: h.maintenance, latency: h.latency, lagTicks: map[topology.NodeID]uint64{}}
 	h.health.backlog = flushBacklog{groupSet: set, maintenance: h.maintenance, latency: h.latency}
@@ -176,6 +179,7 @@ func (h *Host) Tick() {
 		g.core.Tick()
 		h.queueAdvance(g)
 	}
+	h.linkWindows.tick()
 	h.slowLeaders.tick()
 	h.health.tick()
 	h.leadership.tick()

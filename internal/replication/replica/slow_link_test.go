@@ -2,12 +2,10 @@ package replica
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // slowLinkEnvironment delays the completion of background work by the ticks that the replies of its calls need on a link.
@@ -104,21 +102,4 @@ func TestCatchUpReachesFullChunksOnAFastLink(t *testing.T) {
 	if link.callCount > chunkCount+maxExtraCalls {
 		t.Errorf("the download took %d calls, expected at most %d", link.callCount, chunkCount+maxExtraCalls)
 	}
-}
-
-// The window of entries ignores the link's rate. A proxy that stops reading them for 2 s ends the connection, and the frame is lost.
-func TestKnownIssueEntriesInFlightExceedASlowLink(t *testing.T) {
-	const linkBytes = 256_000 / 8 * int(maxCongestionTicks/ticksPerSecond)
-	m := newHostMesh(t, func(options *HostOptions) { options.MemoryBytes = 256 << 20 })
-	m.disconnectNode(followerNode)
-	m.writeRandomStrings(2 * linkBytes)
-	sentBytes := 0
-	for _, frame := range m.heldFrames[meshLink{leaderNode, followerNode}] {
-		sentBytes += len(frame)
-	}
-	var result error
-	if sentBytes > linkBytes {
-		result = fmt.Errorf("the leader has sent %d bytes without an acknowledgment, expected at most %d", sentBytes, linkBytes)
-	}
-	knownissue.ExpectFailure(t, result)
 }

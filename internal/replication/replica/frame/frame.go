@@ -45,8 +45,10 @@ const (
 	KindReadStateQuery Kind = 10
 	KindReadState      Kind = 11
 	KindLatencyProbe   Kind = 12
-	// KindFlushBacklogNotice needs topology.Format7.
+	// The following kinds need topology.Format7.
 	KindFlushBacklogNotice Kind = 13
+	KindReceiptRequest     Kind = 14
+	KindReceipt            Kind = 15
 )
 
 // Header starts a frame.

@@ -138,6 +138,18 @@ func (o *Outbox) AddFlushBacklogNotice(node topology.NodeID) {
 	o.beginRecord(node, KindFlushBacklogNotice, 0)
 }
 
+// AddReceiptRequest asks node to return offset once it has received the records before this one.
+func (o *Outbox) AddReceiptRequest(node topology.NodeID, offset uint64) {
+	f := o.beginRecord(node, KindReceiptRequest, 0)
+	f.data = binary.AppendUvarint(f.data, offset)
+}
+
+// AddReceipt answers a receipt request of node.
+func (o *Outbox) AddReceipt(node topology.NodeID, offset uint64) {
+	f := o.beginRecord(node, KindReceipt, 0)
+	f.data = binary.AppendUvarint(f.data, offset)
+}
+
 // QueuedCount returns the number of frames that Flush would send.
 func (o *Outbox) QueuedCount() int { return len(o.queue) }
 
