@@ -300,8 +300,12 @@ func TestNginxTimeoutsOfWrites(t *testing.T) {
 	}))
 	t.Cleanup(backend.Close)
 	proxyURL, client := "http://"+startProxyWithBackend(t, "nginx", backend.URL), http.Client{Timeout: time.Minute}
-	requireStatus := func(path string, bodyBytes, expectedStatus int) {
-		response, err := client.Post(proxyURL+path, "text/plain", strings.NewReader(strings.Repeat("x", bodyBytes)))
+	requireStatus := func(path, encoding string, bodyBytes, expectedStatus int) {
+		request, _ := http.NewRequest(http.MethodPost, proxyURL+path, strings.NewReader(strings.Repeat("x", bodyBytes))) // The URL is valid.
+		if encoding != "" {
+			request.Header.Set("Content-Encoding", encoding)
+		}
+		response, err := client.Do(request)
 		if err != nil {
 			t.Errorf("%s: %v", path, err)
 			return
@@ -312,10 +316,12 @@ func TestNginxTimeoutsOfWrites(t *testing.T) {
 		}
 	}
 	var requests sync.WaitGroup
-	requests.Go(func() { requireStatus("/write?delay=5s", 10_000_000, http.StatusNoContent) })
+	requests.Go(func() { requireStatus("/write?delay=5s", "", 10_000_000, http.StatusNoContent) })
+	requests.Go(func() { requireStatus("/write?delay=5s", "gzip", 1_000_000, http.StatusNoContent) })
+	requests.Go(func() { requireStatus("/write", "gzip", 999_999, http.StatusGatewayTimeout) })
 	for range 6 { // These mark every node as failed.
-		requests.Go(func() { requireStatus("/api/v1/write_binary/routes", 1, http.StatusGatewayTimeout) })
+		requests.Go(func() { requireStatus("/api/v1/write_binary/routes", "", 1, http.StatusGatewayTimeout) })
 	}
 	requests.Wait()
-	requireStatus("/write?delay=0s", 1, http.StatusNoContent)
+	requireStatus("/write?delay=0s", "", 1, http.StatusNoContent)
 }

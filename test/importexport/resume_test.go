@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 )
@@ -238,4 +239,30 @@ func TestResumedImportReportsARefusedRowOnce(t *testing.T) {
 	f.writeFile("b.lp", "m,turbine=t1 wind=2.5 2\n")
 	interruptImport(f, 1, "import", "a.lp", "b.lp")
 	f.requireFailure("1 rows were rejected; the first is b.lp:1: ", "import", "a.lp", "b.lp")
+}
+
+func TestFileWithTheSameSizeAndTimeStartsANewImport(t *testing.T) {
+	const rowCount = 200_000
+	f := startFixture(t)
+	writeRows := func(value int) {
+		var content strings.Builder
+		content.WriteString("time,turbine,power\n")
+		for index := range rowCount {
+			fmt.Fprintf(&content, "%d,t%d,%d\n", 1700000000+index, index%5, value)
+		}
+		f.writeFile("m.csv", content.String())
+		if err := os.Chtimes(filepath.Join(f.directory, "m.csv"), time.Time{}, time.Unix(1e9, 0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	arguments := []string{"import", "--on-conflict", "overwrite", "m.csv"}
+	writeRows(1)
+	interruptImport(f, 1, arguments...)
+	writeRows(2)
+	f.requireOutput("200,000", arguments...)
+	for _, reading := range f.readReadings("power") {
+		if fmt.Sprint(reading.Value) != "2" {
+			t.Fatalf("the reading at %d is %v, expected the new file's 2", reading.Timestamp, reading.Value)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -214,8 +215,8 @@ func refusePlainPost(handshakeErr error) bool {
 
 // formatClosingRefusal returns a response with status 503. message must need no escapes in JSON.
 func formatClosingRefusal(message string) string {
-	return "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/json\r\n\r\n" +
-		`{"code":"unavailable","outcome":"rejected","error":"` + message + `","message":"` + message + `"}`
+	body := `{"code":"unavailable","outcome":"rejected","error":"` + message + `","message":"` + message + `"}`
+	return fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nContent-Length: %d\r\nConnection: close\r\nContent-Type: application/json\r\n\r\n%s", len(body), body)
 }
 
 // refuseConnection answers a connection that cannot be charged. The reset that unread data causes may overtake the answer.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -116,6 +117,9 @@ func TestRunningRequestsAreNeverEvicted(t *testing.T) {
 	answer, _ := io.ReadAll(dial(t, listener, ""))
 	if !strings.HasPrefix(string(answer), "HTTP/1.1 503") || !strings.Contains(string(answer), "--memory-limit") {
 		t.Errorf("a connection past the limit got %q, expected a 503 that names the limit", answer)
+	}
+	if header, body, _ := strings.Cut(string(answer), "\r\n\r\n"); !strings.Contains(header, fmt.Sprintf("Content-Length: %d\r\n", len(body))) {
+		t.Errorf("the refusal %q lacks the length of its body, so the reset that follows it would fail the client's read", answer)
 	}
 	close(unblock)
 	for index, socket := range running {

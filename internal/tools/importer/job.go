@@ -118,7 +118,7 @@ func (j *job) loadFiles(ctx context.Context) error {
 	if err := j.cancelUnsettledBatches(ctx); err != nil {
 		return fmt.Errorf("%w\nthis run wrote nothing; the same command resumes the cancellation, so run it before you correct or delete the readings of that import", err)
 	}
-	state, isResumed, err := openCheckpoint(j.Config, j.files)
+	state, isResumed, err := openCheckpoint(ctx, j.Config, j.files)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -61,7 +62,7 @@ func hashExecutable() (uint64, error) {
 
 // identifyImport hashes everything that determines the blocks and their destination.
 // It returns "" if an input is a pipe.
-func identifyImport(config *Config, files []*reader.File) (string, error) {
+func identifyImport(ctx context.Context, config *Config, files []*reader.File) (string, error) {
 	// Another build may cut other blocks. Its content identifies it, since `go build` touches an unchanged executable.
 	executableHash, err := hashExecutable()
 	// An import that overwrites cannot resume one that has kept stored values.
@@ -71,10 +72,11 @@ func identifyImport(config *Config, files []*reader.File) (string, error) {
 			return "", nil
 		}
 		absolute, pathErr := filepath.Abs(current.Path())
-		if err = errors.Join(err, pathErr); err != nil {
+		contentHash, readErr := current.HashContent(ctx) // Some tools give every file the same time.
+		if err = errors.Join(err, pathErr, readErr); err != nil {
 			return "", err
 		}
-		identity = append(identity, absolute, current.SizeBytes(), current.ModifiedAt().UnixNano())
+		identity = append(identity, absolute, current.SizeBytes(), current.ModifiedAt().UnixNano(), contentHash)
 	}
 	encoded, err := json.Marshal(identity)
 	return fmt.Sprintf("%x", xxh3.Hash128(encoded).Bytes()), err
@@ -86,9 +88,9 @@ func newCheckpoint() *checkpoint {
 }
 
 // openCheckpoint returns the checkpoint of an interrupted import of the same files, or an unsaved new one.
-func openCheckpoint(config *Config, files []*reader.File) (state *checkpoint, isResumed bool, err error) {
+func openCheckpoint(ctx context.Context, config *Config, files []*reader.File) (state *checkpoint, isResumed bool, err error) {
 	state = newCheckpoint()
-	identity, err := identifyImport(config, files)
+	identity, err := identifyImport(ctx, config, files)
 	if err != nil || identity == "" {
 		return state, false, err
 	}

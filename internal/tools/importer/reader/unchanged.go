@@ -1,7 +1,10 @@
 package reader
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/zeebo/xxh3"
@@ -67,4 +70,16 @@ func (in *input) ReadAt(destination []byte, offset int64) (int, error) {
 		return 0, errFileChanged
 	}
 	return count, err
+}
+
+// HashContent returns a hash of the stored bytes.
+func (f *File) HashContent(ctx context.Context) (uint64, error) {
+	pages, hasher := pageReader{input: f.input}, xxh3.New()
+	for pages.offset < f.input.sizeBytes {
+		if err := cmp.Or(ctx.Err(), pages.readPage()); err != nil {
+			return 0, fmt.Errorf("%s: %w", f.Path(), err)
+		}
+		_, _ = hasher.Write(pages.unread) // It never fails.
+	}
+	return hasher.Sum64(), nil
 }
