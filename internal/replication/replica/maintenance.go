@@ -166,6 +166,9 @@ func (m *maintenance) startFlushes() {
 			g.isFlushing = false
 			m.hasFlushFailed = err != nil
 			g.flushFailure.record(err, m.now)
+			if errors.Is(err, syscall.ENOSPC) { // A rewrite may make room, and the delay of the next flush would apply to it too.
+				m.startMerges()
+			}
 			m.recordJobResult(g, "flush", &m.counters.Flushes, err)
 			m.updateDurableIndex(g)
 			m.startFlushes()

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/manifest"
@@ -16,7 +18,11 @@ func (s *Store) Flush() error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	defer s.compactCatalog()
-	return s.flushOldest()
+	err := s.flushOldest()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.blockedFlush.lacksSpace = errors.Is(err, syscall.ENOSPC)
+	return err
 }
 
 // flushOldest requires flushMutex.

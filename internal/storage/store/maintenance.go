@@ -21,7 +21,7 @@ func (s *Store) NeedsMerge() bool {
 	defer s.mutex.Unlock()
 	dueSeconds := s.versions.Current().UpdateDueSeconds.Load()
 	return s.versions.Current().NeedsMerge.Load() || s.versions.HasObsoleteFiles() || s.versions.HasDamagedRollups.Load() ||
-		s.maintenance.planStubInstall(s.versions.Current()) != nil ||
+		s.maintenance.planStubInstall(s.versions.Current()) != nil || s.listBlockedTombstones() != nil ||
 		dueSeconds != rollups.NeverDue && dueSeconds <= s.shared.options.Now().Unix()
 }
 
@@ -110,6 +110,9 @@ func (m *maintenance) runJob(ctx context.Context, plan func(*manifest.Version) [
 	defer m.mutex.Unlock()
 	if err := m.store.versions.RemoveObsolete(); err != nil {
 		return false, err
+	}
+	if isAttempted, err := m.reclaimForFlush(ctx); isAttempted {
+		return true, errors.Join(err, m.store.versions.RemoveObsolete())
 	}
 	m.store.versions.HasDamagedRollups.Store(false)
 	snapshot := m.store.pinDurable()

@@ -54,6 +54,7 @@ type Store struct {
 	definitionStep *definitionStep   // The last extension of the catalog whose rows snapshots see.
 	seals          []sealRecord      // Oldest first. Never modified in place.
 	partial        partialDownload
+	blockedFlush   blockedFlush
 	snapshotCount  int // The number of unreleased snapshots.
 	// expiredSeries is the result of CountExpiredSeries, without the series that were written since.
 	expiredSeries      series.Set

@@ -90,13 +90,17 @@ func updateTombstones(previous *Version, segments []*Segment, rollups *RollupSet
 
 // FindPendingTombstones returns the durable tombstones that may hide data in the segment.
 func (v *Version) FindPendingTombstones(stored *Segment) []*segment.Tombstone {
-	var pending []*segment.Tombstone
-	for _, tombstone := range SelectLaterTombstones(v.Tombstones, stored.CleanedIndex.Load()) {
+	return SelectOverlappingTombstones(SelectLaterTombstones(v.Tombstones, stored.CleanedIndex.Load()), stored)
+}
+
+// SelectOverlappingTombstones returns a new list of those of tombstones whose times overlap the segment's.
+func SelectOverlappingTombstones(tombstones []*segment.Tombstone, stored *Segment) (overlapping []*segment.Tombstone) {
+	for _, tombstone := range tombstones {
 		if overlapsSegment(tombstone, stored) {
-			pending = append(pending, tombstone)
+			overlapping = append(overlapping, tombstone)
 		}
 	}
-	return pending
+	return overlapping
 }
 
 // FindPendingRollupTombstones returns the durable tombstones that may hide records of the file.

@@ -59,6 +59,23 @@ func (r *Runner) Reclaim(ctx context.Context, current *manifest.Version, input *
 	return r.runWithPriority(ctx, current, []*manifest.Segment{input}, codec.Compact, diskspace.Reclaim)
 }
 
+// ReclaimUnflushed is Reclaim for an intact segment, which also applies tombstones that are committed and follow the durable index.
+// It does nothing unless those hide data in input.
+func (r *Runner) ReclaimUnflushed(ctx context.Context, current *manifest.Version, input *manifest.Segment, tombstones []*segment.Tombstone,
+) (isRewritten bool, err error) {
+	tombstones = manifest.SelectOverlappingTombstones(tombstones, input)
+	if isAffected, err := input.HasDeletedSource(tombstones); !isAffected || err != nil {
+		return false, err
+	}
+	job := &job{runner: r, effort: codec.Compact, version: current, inputs: []*manifest.Segment{input}, floors: current.ChoosePurgeFloors(), unflushed: tombstones}
+	stored, err := job.createSegment(ctx, diskspace.Reclaim)
+	if err != nil {
+		return false, err
+	}
+	defer r.Versions.UnpinFile(&stored.StoredFile)
+	return true, r.Commit(stored)
+}
+
 func (r *Runner) runWithPriority(ctx context.Context, current *manifest.Version, inputs []*manifest.Segment, effort codec.Effort, priority diskspace.Priority) error {
 	wasDamaged := len(inputs) == 1 && inputs[0].Damaged()
 	err := r.mergeSegments(ctx, current, inputs, effort, priority)
@@ -121,7 +138,7 @@ func (j *job) createSegment(ctx context.Context, priority diskspace.Priority) (*
 		header.PurgedIndex = max(header.PurgedIndex, input.PurgedIndex)
 		header.Directions, header.Keep = input.Directions, input.Keep
 		header.RaiseFinalFloor(input.FinalFloor())
-		for _, tombstone := range current.FindPendingTombstones(input) {
+		for _, tombstone := range j.listTombstones(input) {
 			header.PurgedIndex = max(header.PurgedIndex, tombstone.Index)
 		}
 		flushSeconds = max(flushSeconds, input.FlushSeconds)
@@ -178,6 +195,13 @@ type job struct {
 	names   *catalog.Catalog // Nil if keep is.
 	// substitute, unless nil, supplies the blocks of the sole input. See Runner.Rebuild.
 	substitute *manifest.Segment
+	// unflushed are further tombstones for the sole input. See Runner.ReclaimUnflushed.
+	unflushed []*segment.Tombstone
+}
+
+// listTombstones returns the tombstones that the job applies to input, in log order.
+func (j *job) listTombstones(input *manifest.Segment) []*segment.Tombstone {
+	return append(j.version.FindPendingTombstones(input), j.unflushed...)
 }
 
 // checkNeeded avoids a rewrite for tombstones that name no source of the input.

@@ -35,7 +35,7 @@ func (s *segmentStream) reset(job *job, stored *manifest.Segment, decoder *segme
 		access = segment.RandomAccess
 	}
 	s.reader.Reset(stored.File, decoder, access)
-	s.job, s.tombstones, s.nextChunk, s.entries = job, job.version.FindPendingTombstones(stored), 0, nil
+	s.job, s.tombstones, s.nextChunk, s.entries = job, job.listTombstones(stored), 0, nil
 	if s.substitute = nil; job.substitute != nil {
 		s.substitute = newSubstituteReader(job.substitute, decoder)
 	}
