@@ -10,8 +10,8 @@
 
 Undoing the smaller cache was rejected, because those turbines then took that node to 296 MiB.
 
-**Cost.** With 100,000 turbines, the 64 MiB node that takes all writes peaks at 90 MiB during the outage, where the limit allows 78. It took 84 MiB without the fix, and 91 MiB with 0.6.0.
+**Cost.** With 100,000 turbines, the 64 MiB node that takes all writes peaked at 90 MiB during the outage, where the limit allows 78. It took 84 MiB without the fix, and 91 MiB with 0.6.0.
 
-**What remains.** As in 0.6.0, a scan of more than about 349,000 turbines overflows the largest cache. A Go test shows that; it was not run on real processes. No limit at all would take 168 bytes per turbine, which is a third of a node's memory at the default `--directory-limit`.
+**Later,** that peak and the overflow at 349,000 turbines were [removed](route-cache-holds-three-keys-per-turbine.md).
 
-**Tests.** `TestSmallNodeKeepsTheScannedRoutesUntilTheOutageEnds`, `TestKnownIssueScanOverflowsTheLargestRouteCache`.
+**Tests.** `TestSmallNodeKeepsTheScannedRoutesUntilTheOutageEnds`.

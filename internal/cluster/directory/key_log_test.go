@@ -47,8 +47,8 @@ func TestRunsGiveTheSameRoutesInFewerBytes(t *testing.T) {
 	fetchPages(t, current, true, answerFromCache(relay))
 	fetchPages(t, previous, false, answerFromCache(relay))
 	for _, router := range []*Router{relay, current, previous} {
-		if len(router.routes) != turbineCount || !maps.Equal(router.routes, reference.routes) || len(router.lists) != 1 {
-			t.Errorf("node %d has %d routes and %d lists, expected the leader's %d and 1", router.config.Node, len(router.routes), len(router.lists), turbineCount)
+		if router.routes.countElements() != turbineCount || !maps.Equal(router.routes.turbines, reference.routes.turbines) || len(router.lists) != 1 {
+			t.Errorf("node %d has %d routes and %d lists, expected the leader's %d and 1", router.config.Node, router.routes.countElements(), len(router.lists), turbineCount)
 		}
 	}
 }

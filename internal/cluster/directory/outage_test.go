@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -9,11 +8,10 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
 	"github.com/juniper-grid/sensorlog/internal/sys/memory"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 func TestSmallNodeKeepsTheScannedRoutesUntilTheOutageEnds(t *testing.T) {
-	const turbineCount = minCachedKeys * 6 / 10 // The scan stores two keys for each.
+	const turbineCount = minCachedKeys * 11 / 10
 	synctest.Test(t, func(t *testing.T) {
 		cluster, budget := newFakeCluster(3, turbineCount), memory.NewBudget(64<<20)
 		cluster.leaderErr = errNoLeader
@@ -27,7 +25,7 @@ func TestSmallNodeKeepsTheScannedRoutesUntilTheOutageEnds(t *testing.T) {
 		time.Sleep(time.Minute) // The last calls end.
 		routes, _, isCached := router.FindCachedRoutes(demands)
 		if !isCached {
-			t.Fatalf("the cache has %d keys after the scan, expected %d", len(router.routes), 2*turbineCount)
+			t.Fatalf("the cache has %d elements after the scan, expected %d", router.routes.countElements(), turbineCount)
 		}
 		for index, route := range routes {
 			if expected := cluster.table.turbines[hashTurbine(index)].Shard; route.Shard != expected {
@@ -37,24 +35,24 @@ func TestSmallNodeKeepsTheScannedRoutesUntilTheOutageEnds(t *testing.T) {
 
 		router.recordSuccess()
 		router.storeInventory(0, &inventory{entries: []inventoryEntry{{key: demands[0].Key}}})
-		if actual := len(router.routes); actual > minCachedKeys {
-			t.Errorf("the cache has %d keys after the outage, expected at most %d", actual, minCachedKeys)
+		if actual := router.routes.countElements(); actual > minCachedKeys {
+			t.Errorf("the cache has %d elements after the outage, expected at most %d", actual, minCachedKeys)
 		}
 	})
 }
 
-func TestKnownIssueScanOverflowsTheLargestRouteCache(t *testing.T) {
-	const turbineCount = maxCachedKeys/3 + 2
+func TestScanOfTheLargestDirectoryTakesOneElementPerTurbine(t *testing.T) {
+	const turbineCount = maxCachedKeys + 1
 	router := newFakeCluster(3, 0).findServer(2).router
+	router.config.EntryLimit = DefaultEntryLimit
 	router.outage.startTime = time.Now()
 	found := &inventory{entries: make([]inventoryEntry, turbineCount)}
 	for index := range found.entries {
 		found.entries[index] = inventoryEntry{key: sharding.Key{Turbine: hashTurbine(index), Farm: 2}, seriesCount: 1}
 	}
 	router.storeInventory(0, found)
-	var result error
-	if _, _, isCached := router.FindCachedRoutes([]sharding.Demand{{Key: found.entries[0].key}}); !isCached {
-		result = fmt.Errorf("the cache has %d keys after the scan, expected %d", len(router.routes), 3*turbineCount)
+	_, _, isCached := router.FindCachedRoutes([]sharding.Demand{{Key: found.entries[0].key}})
+	if actual := router.routes.countElements(); !isCached || actual != turbineCount {
+		t.Fatalf("the cache has %d elements after the scan (the first route: %v), expected %d with that route", actual, isCached, turbineCount)
 	}
-	knownissue.ExpectFailure(t, result)
 }

@@ -78,5 +78,5 @@ func (r *Router) logKeyLocked(name sharding.NameHash, route sharding.Route) {
 func (r *Router) hasRoomForPrefetch() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return len(r.routes) < r.computeCacheLimitLocked()/2
+	return r.routes.countElements() < r.computeCacheLimitLocked()/2
 }

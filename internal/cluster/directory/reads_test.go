@@ -182,10 +182,10 @@ func TestPrefetchWaitsWhileWritesNeedLookups(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for index, expected := range []int{3, 1001} { // The write has a route under its own key too.
+		for index, expected := range []int{2, 1000} {
 			cluster.requirePlan(t, 2, 1+index)
 			time.Sleep(prefetchDelay)
-			if actual := len(router.routes); actual != expected {
+			if actual := router.routes.countElements(); actual != expected {
 				t.Errorf("read %d leaves %d cached routes, expected %d", index, actual, expected)
 			}
 		}

@@ -21,12 +21,12 @@ const (
 	maxCachedKeys = 1 << 20
 )
 
-// computeCacheLimitLocked returns the number of routes, and of lists, at which the cache starts anew.
+// computeCacheLimitLocked returns the number of elements of routes, and of lists, at which the cache starts anew.
 // The routes then take a tenth of the node's memory, except while the directory is down. The cache is then the only source of
-// routes, and must hold a whole scan, which stores up to three keys per turbine. The shards' catalogs bound its growth.
+// routes, and must hold a whole scan, which stores an element per turbine. The shards' catalogs bound its growth.
 func (r *Router) computeCacheLimitLocked() int {
 	if !r.outage.startTime.IsZero() {
-		return maxCachedKeys
+		return max(maxCachedKeys, 2*r.config.EntryLimit) // Turbines without series do not count toward that limit.
 	}
 	return int(min(max(r.config.Memory.LimitBytes(memory.Routes)/routeBytes*2, minCachedKeys), maxCachedKeys))
 }
@@ -46,7 +46,7 @@ type Router struct {
 
 	mutex sync.RWMutex
 	// An element of routes or lists is valid only while its epoch is the one in epochs. Its markers have been written.
-	routes map[sharding.Key]sharding.Route
+	routes routeCache
 	lists  map[sharding.NameHash]cachedList
 	// retained holds the turbines whose markers RetainTurbines has written.
 	retained TurbineRoutes
@@ -68,7 +68,7 @@ type cachedList struct {
 func NewRouter(config Config) *Router {
 	r := &Router{
 		config: config, epochs: newEpochTable(),
-		routes: map[sharding.Key]sharding.Route{}, lists: map[sharding.NameHash]cachedList{},
+		lists: map[sharding.NameHash]cachedList{},
 	}
 	r.charge = config.Memory.NewReservation(memory.Routes)
 	r.ObserveShardCount(config.ShardCount)
@@ -240,7 +240,7 @@ func (r *Router) searchCache(request *lookupRequest) (reply *lookupReply, missin
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for index, demand := range request.demands {
-		route, found := r.routes[demand.Key]
+		route, found := r.routes.findRoute(demand.Key)
 		if !found || !r.isCurrent(route.Shard, route.Epoch, reply.epoch) {
 			route.Shard = sharding.NoShard
 			missing.demands = append(missing.demands, demand)
@@ -295,18 +295,18 @@ func (r *Router) callLeader(request []byte, refresh bool, deadline time.Time) ([
 
 // storeRouteLocked also caches the turbine alone, which is what reads ask for. The caller calls chargeCacheLocked.
 func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
-	if len(r.routes) >= r.computeCacheLimitLocked() {
-		r.routes, r.keyLog = map[sharding.Key]sharding.Route{}, keyLog{}
+	if r.routes.countElements() >= r.computeCacheLimitLocked() {
+		r.routes, r.keyLog = routeCache{}, keyLog{}
 	}
 	r.ObserveEpoch(route.Shard, route.Epoch)
 	if key.Farm != 0 {
-		r.routes[key] = route
+		r.routes.storeRoute(key, route)
 	}
 	if key.Turbine == 0 {
 		return
 	}
 	turbineKey := sharding.Key{Turbine: key.Turbine}
-	known, found := r.routes[turbineKey]
+	known, found := r.routes.findRoute(turbineKey)
 	if found && known == route {
 		return
 	}
@@ -314,12 +314,12 @@ func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
 	if found && known.Destination != route.Destination && r.isCurrent(known.Shard, known.Epoch, r.DirectoryEpoch()) {
 		r.keyLog = keyLog{}
 	}
-	r.routes[turbineKey] = route
+	r.routes.storeRoute(turbineKey, route)
 	r.logKeyLocked(key.Turbine, route)
 }
 
 func (r *Router) chargeCacheLocked() {
-	r.charge.Resize(int64((len(r.routes)+len(r.retained))*routeBytes + len(r.lists)*listBytes + r.keyLog.computeSizeBytes()))
+	r.charge.Resize(int64((r.routes.countElements()+len(r.retained))*routeBytes + len(r.lists)*listBytes + r.keyLog.computeSizeBytes()))
 }
 
 func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
