@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // network proxies the peer connections. It identifies the dialing node by the
@@ -19,6 +21,7 @@ type network struct {
 	changed     *sync.Cond
 	nodes       []*Node
 	blocked     map[link]bool
+	limiters    map[link]*rate.Limiter
 	connections map[net.Conn]bool
 	owners      socketOwners
 	// delay is added to every byte between two nodes, in each direction.
@@ -29,7 +32,7 @@ type network struct {
 type link struct{ from, to *Node }
 
 func newNetwork(delay time.Duration) *network {
-	created := &network{delay: delay, blocked: map[link]bool{}, connections: map[net.Conn]bool{}}
+	created := &network{delay: delay, blocked: map[link]bool{}, limiters: map[link]*rate.Limiter{}, connections: map[net.Conn]bool{}}
 	created.changed = sync.NewCond(&created.mutex)
 	return created
 }
@@ -61,6 +64,20 @@ func (c *Cluster) Partition(left, right []*Node) {
 func (c *Cluster) Isolate(node *Node) {
 	c.t.Helper()
 	c.Partition([]*Node{node}, c.Others(node))
+}
+
+// LimitRate gives all peer traffic to a node one link of bitsPerSecond, and all traffic from it another. Heal does not undo that.
+func (c *Cluster) LimitRate(node *Node, bitsPerSecond int) {
+	c.t.Helper()
+	if !c.options.Proxies {
+		c.t.Fatal("LimitRate requires Options.Proxies")
+	}
+	inbound, outbound := rate.NewLimiter(rate.Limit(bitsPerSecond/8), chunkBytes), rate.NewLimiter(rate.Limit(bitsPerSecond/8), chunkBytes)
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	for _, other := range c.Others(node) {
+		c.network.limiters[link{other, node}], c.network.limiters[link{node, other}] = inbound, outbound
+	}
 }
 
 // RefuseConnections isolates a node behind a firewall that rejects connections to it, until its next Start.
@@ -185,12 +202,15 @@ type chunk struct {
 	dueTime time.Time
 }
 
+// chunkBytes is the size of one read of a proxied connection.
+const chunkBytes = 64 << 10
+
 // maxChunksInTransit bounds what a delayed link takes from its sender, like a TCP window.
 const maxChunksInTransit = 64
 
 func (w *network) copyStream(destination, source net.Conn, direction link) {
 	defer func() { _ = destination.Close() }()
-	buffer := make([]byte, 64<<10)
+	buffer := make([]byte, chunkBytes)
 	if w.delay == 0 {
 		for {
 			count, err := source.Read(buffer)
@@ -218,13 +238,17 @@ func (w *network) copyStream(destination, source net.Conn, direction link) {
 	}
 }
 
-// forwardBytes waits while direction is blocked, and reports whether it then wrote data.
+// forwardBytes waits while direction is blocked or at its rate limit, and reports whether it then wrote data.
 func (w *network) forwardBytes(destination net.Conn, data []byte, direction link) bool {
 	w.mutex.Lock()
 	for w.blocked[direction] {
 		w.changed.Wait()
 	}
+	limiter := w.limiters[direction]
 	w.mutex.Unlock()
+	if limiter != nil {
+		time.Sleep(limiter.ReserveN(time.Now(), len(data)).Delay())
+	}
 	_, err := destination.Write(data)
 	return err == nil
 }
