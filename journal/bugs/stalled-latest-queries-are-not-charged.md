@@ -8,6 +8,6 @@
 
 **Fix.** A worker that writes a row above 64 KiB as pages is charged for it and for its reader before the first page, so the excess queries get 503. A reader drops buffers above 1 MiB before it is pooled. Smaller rows are charged nothing, as before. In the same run the queries do not raise the peak of the writes, 251 MiB.
 
-**What remains.** The row is built before it is charged. The number of cores bounds those workers.
+**What remains.** The row is built before it is charged. The number of cores bounds those workers, and a row has [at most 2 MiB of strings](latest-row-of-large-strings-exceeds-the-memory-limit.md).
 
 **Tests.** `TestStalledLatestQueryIsChargedForItsRow`. Its predecessor had equal strings, which a row stores once, and so did not show the bug.

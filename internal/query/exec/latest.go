@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"errors"
+
 	"github.com/juniper-grid/sensorlog/internal/query/pages"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/query/resources"
@@ -52,7 +54,16 @@ func (o *latestOutput) reserveBytes(growthBytes int) bool {
 	return true
 }
 
+// copyLatest writes the selection as one row, or as several if its strings are large.
 func (w *worker) copyLatest(selection catalog.Selection) error {
+	err := w.copyLatestRow(selection)
+	if err != nil && errors.Is(err, latest.ErrLargeRow) {
+		return w.reader.VisitHalves(selection, w.copyLatest)
+	}
+	return err
+}
+
+func (w *worker) copyLatestRow(selection catalog.Selection) error {
 	if w.plan.ListsSilentSeries() {
 		return w.listSilentSeries(selection)
 	}

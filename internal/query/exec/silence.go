@@ -56,11 +56,20 @@ func (w *worker) listSilentSeries(selection catalog.Selection) error {
 	if err := search.decideMissingFields(); err != nil {
 		return err
 	}
+	if search.isRowFull() && len(selection.Fields) > 1 {
+		return latest.ErrLargeRow
+	}
 	search.silent.Names = w.catalog.ListNames(selection.Source, search.silent.Fields)
 	return w.writeLatestRow(&search.silent)
 }
 
+// isRowFull reports whether add discards further fields, so that the selection must be divided.
+func (s *silenceSearch) isRowFull() bool { return len(s.silent.Values.Text) > latest.MaxRowTextBytes }
+
 func (s *silenceSearch) add(field row.FieldIndex, timestamp int64, reading row.Value) {
+	if s.isRowFull() {
+		return
+	}
 	s.silent.Fields = append(s.silent.Fields, field)
 	s.silent.Timestamps = append(s.silent.Timestamps, timestamp)
 	s.silent.Values.Append(reading)

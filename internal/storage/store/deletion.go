@@ -188,11 +188,16 @@ func (r *Reader) findEmptyFields(selection catalog.Selection, times row.TimeRang
 	if len(selection.Fields) == 0 || times.Min > times.Max {
 		return selection.Fields, nil
 	}
-	latest, err := r.FindLatestRow(selection, times)
+	var present []row.FieldIndex
+	err := r.Latest(selection, times, func(field row.FieldIndex, _ int64, _ row.Value) error {
+		present = append(present, field)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	selection.Fields = removeFields(selection.Fields, slices.Sorted(slices.Values(latest.Fields)))
+	slices.Sort(present)
+	selection.Fields = removeFields(selection.Fields, present)
 	archived := r.snapshot.floors.ClipArchived(times)
 	if len(selection.Fields) == 0 || archived.Min > archived.Max {
 		return selection.Fields, nil

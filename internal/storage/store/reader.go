@@ -1,6 +1,10 @@
 package store
 
 import (
+	"errors"
+	"slices"
+	"strings"
+
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -104,10 +108,29 @@ func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 	if r.resumeObjectAccess(access, err) {
 		err = r.newUncachedLatest().Visit(selection, times, visitRetained)
 	}
+	if err != nil && errors.Is(err, latest.ErrLargeRow) {
+		return r.VisitHalves(selection, func(half catalog.Selection) error { return r.Latest(half, times, visit) })
+	}
 	return err
 }
 
-// FindLatestRow returns what Latest visits. The result is valid until the reader's next call, and must not be modified.
+// VisitHalves divides a selection of at least two fields. The names of the first half precede those of the second.
+func (r *Reader) VisitHalves(selection catalog.Selection, visit func(catalog.Selection) error) error {
+	names, fields := r.snapshot.Catalog(), slices.Clone(selection.Fields)
+	slices.SortFunc(fields, func(left, right row.FieldIndex) int {
+		return strings.Compare(names.FieldName(selection.Source, left), names.FieldName(selection.Source, right))
+	})
+	for half := range slices.Chunk(fields, (len(fields)+1)/2) {
+		slices.Sort(half)
+		selection.Fields = half
+		if err := visit(selection); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindLatestRow returns what Latest visits, or latest.ErrLargeRow. The result is valid until the reader's next call, and must not be modified.
 func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
 	access := r.suspendObjectAccess()
 	result, err := r.latest.FindRow(selection, times)

@@ -1,6 +1,7 @@
 package latest
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"unsafe"
@@ -20,17 +21,23 @@ const (
 	maxQuickRows    = 4
 	// maxIdleBytes bounds the buffers of a detached Reader, which no query is charged for.
 	maxIdleBytes = 1 << 20
+	// MaxRowTextBytes bounds the strings in a search of several fields.
+	MaxRowTextBytes = 2 << 20
 )
+
+// ErrLargeRow means that the strings of several fields exceed MaxRowTextBytes. Nothing has been visited, and the caller divides the selection.
+var ErrLargeRow = errors.New("the latest strings of the selected fields are too large for one row")
 
 // latestSearch holds the best reading so far of each selected field. Data is searched from the newest log
 // position back, so a reading replaces the best one only if its timestamp is greater.
 type latestSearch struct {
-	rows       []row.Row // The result of listRows.
-	fields     []row.FieldIndex
-	candidates []latestCandidate // Parallel to fields.
-	times      row.TimeRange
-	text       []byte
-	deleted    []row.TimeRange
+	rows        []row.Row // The result of listRows.
+	fields      []row.FieldIndex
+	candidates  []latestCandidate // Parallel to fields.
+	times       row.TimeRange
+	text        []byte // The last of the arrays that hold the results of copyText.
+	copiedBytes int    // The total length of those results.
+	deleted     []row.TimeRange
 }
 
 type latestCandidate struct {
@@ -45,17 +52,39 @@ func (l *latestSearch) begin(fields []row.FieldIndex, times row.TimeRange) {
 	clear(l.candidates)
 	l.fields = fields
 	l.times = times
-	l.text = l.text[:0]
+	l.text, l.copiedBytes = l.text[:0], 0
 	l.candidates = slices.Grow(l.candidates[:0], len(fields))[:len(fields)]
 }
 
 // copyText returns value with text that lasts until the next search.
 func (l *latestSearch) copyText(value row.Value) row.Value {
-	if textStart := len(l.text); value.Kind == row.KindString {
-		l.text = append(l.text, value.Text...)
-		value.Text = l.text[textStart:len(l.text):len(l.text)]
+	if value.Kind != row.KindString {
+		return value
 	}
+	if len(value.Text) > cap(l.text)-len(l.text) { // Earlier results keep their array, so append would multiply them.
+		l.text = make([]byte, 0, max(len(value.Text), 2*cap(l.text)))
+	}
+	textStart := len(l.text)
+	l.text, l.copiedBytes = append(l.text, value.Text...), l.copiedBytes+len(value.Text)
+	value.Text = l.text[textStart:len(l.text):len(l.text)]
 	return value
+}
+
+// checkTextBytes returns ErrLargeRow if textBytes are too many for the search.
+func (l *latestSearch) checkTextBytes(textBytes int) error {
+	if textBytes > MaxRowTextBytes && len(l.fields) > 1 {
+		return ErrLargeRow
+	}
+	return nil
+}
+
+// checkCandidates precedes a copy of the candidates, whose strings may still be those of a memtable.
+func (l *latestSearch) checkCandidates() error {
+	textBytes := 0
+	for i := range l.candidates {
+		textBytes += len(l.candidates[i].value.Text)
+	}
+	return l.checkTextBytes(textBytes)
 }
 
 // narrowRange returns the part of the searched range in which a reading would beat the candidate.
@@ -205,6 +234,9 @@ func (r *Reader) findLiveReadings(selection catalog.Selection, times row.TimeRan
 		}
 	}
 	isServed, err = r.cache.copyRow(r, selection, fieldCount, times)
+	if errors.Is(err, ErrLargeRow) { // The entry may track more fields than are selected.
+		return false, nil
+	}
 	if !isServed || err != nil {
 		return false, err
 	}
@@ -219,7 +251,7 @@ func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRan
 	defer search.begin(nil, times)
 	view := r.state.ActiveView()
 	open, isFinished := r.searchMemtable(view, times, 0, maxQuickRows)
-	if !isFinished || r.mayHaveOlderLayer(len(r.state.Memtables)-1, selection.Source, open) {
+	if !isFinished || r.mayHaveOlderLayer(len(r.state.Memtables)-1, selection.Source, open) || search.checkCandidates() != nil {
 		return false
 	}
 	r.copyCandidates(selection)
@@ -318,7 +350,7 @@ func (r *Reader) searchLayers(after memtable.Position) error {
 		view := &r.state.Memtables[i]
 		if view.Table.First == after.First {
 			r.searchMemtable(view, open, after.RowCount, math.MaxInt)
-			return nil
+			return search.checkCandidates()
 		}
 		if view.Times.Overlaps(open) {
 			open, _ = r.searchMemtable(view, open, 0, math.MaxInt)
@@ -335,7 +367,7 @@ func (r *Reader) searchLayers(after memtable.Position) error {
 			return err
 		}
 	}
-	return nil
+	return search.checkCandidates()
 }
 
 // searchMemtable updates the candidates from the rows within open after the first skippedRows, and returns the new open range.
@@ -425,6 +457,9 @@ func (r *Reader) searchSegment() error {
 		}
 		if isFound {
 			*candidate = latestCandidate{found: true, timestamp: timestamp, value: search.copyText(value)}
+			if err := search.checkTextBytes(search.copiedBytes); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
