@@ -70,7 +70,9 @@ func admit(ctx context.Context, resource *admission.Resource, ticket *admission.
 const maxSuspendedQueries = 1024
 
 // Bind returns the context for the ticket's reads.
-func (t *Ticket) Bind(ctx context.Context) context.Context { return fanout.WithSuspender(ctx, t) }
+func (t *Ticket) Bind(ctx context.Context) context.Context {
+	return resources.WithRequestAccount(fanout.WithSuspender(ctx, t), &t.account)
+}
 
 // Suspend implements fanout.Suspender.
 func (t *Ticket) Suspend() (resume func(context.Context)) {
@@ -117,8 +119,11 @@ func (t *Ticket) ChargePatterns(texts []string) error {
 	return t.ChargeBuffers(patterns.MemoryBytes())
 }
 
-// ChargeBuffers accounts for memory that the caller holds until Release.
+// ChargeBuffers accounts for memory that the caller holds until Release. A request that can never fit gets ErrLimit.
 func (t *Ticket) ChargeBuffers(sizeBytes int) error {
+	if err := t.service.budget.CheckRequestBytes(t.buffers.SizeBytes + int64(sizeBytes)); err != nil {
+		return err
+	}
 	return t.buffers.Resize(int(t.buffers.SizeBytes) + sizeBytes)
 }
 

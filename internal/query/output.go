@@ -19,7 +19,9 @@ type OutputResources struct {
 // OpenOutput returns resources that last until ctx ends. The caller must release them.
 func (t *Ticket) OpenOutput(ctx context.Context) *OutputResources {
 	budget := t.service.budget
-	return &OutputResources{ctx: ctx, ticket: t, account: budget.OpenAccount(&plan.Plan{}), reserved: resources.Reservation{Budget: budget}}
+	account := budget.OpenAccount(&plan.Plan{})
+	account.Request = &t.account
+	return &OutputResources{ctx: ctx, ticket: t, account: account, reserved: resources.Reservation{Budget: budget}}
 }
 
 // RunPaced runs work as one slice on a core. It alone is safe for concurrent use.

@@ -96,6 +96,7 @@ func (d *Dispatcher) newCoordinator(ctx context.Context, cancel context.CancelCa
 		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: shardCount,
 		outputSemaphore: make(chan struct{}, 1),
 	}
+	c.account.Request = resources.FindRequestAccount(ctx)
 	c.pacer.Account = c.account
 	c.pacer.Slot.MayBlock = true
 	c.openBarrier = sync.OnceFunc(func() { runqueue.KeepLocal(func() { close(c.barrier) }) })

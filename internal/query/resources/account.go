@@ -21,6 +21,21 @@ type Account struct {
 	admission.Ticket
 	Budget      *Budget
 	bufferBytes atomic.Int64
+	// Request, unless nil, is the account of the client's request that runs this query. It holds the compiled patterns.
+	Request *Account
+}
+
+type requestAccountKey struct{}
+
+// WithRequestAccount returns a context for FindRequestAccount.
+func WithRequestAccount(ctx context.Context, account *Account) context.Context {
+	return context.WithValue(ctx, requestAccountKey{}, account)
+}
+
+// FindRequestAccount returns the account of WithRequestAccount, or nil.
+func FindRequestAccount(ctx context.Context) *Account {
+	account, _ := ctx.Value(requestAccountKey{}).(*Account)
+	return account
 }
 
 // OpenAccount returns the account of a query with the plan p.

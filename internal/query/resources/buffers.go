@@ -53,13 +53,28 @@ func (c *BufferCharge) Resize(sizeBytes int) error {
 	} else if c.IsRunning {
 		limitBytes += limitBytes / 2
 	}
-	if growthBytes < 0 || usedBytes <= limitBytes || usedBytes-queryBytes <= limitBytes/2 {
+	if growthBytes < 0 || usedBytes <= limitBytes {
+		return nil
+	}
+	if c.Account.Request != nil {
+		queryBytes += c.Account.Request.bufferBytes.Load()
+	}
+	if usedBytes-queryBytes <= limitBytes/2 {
 		return nil
 	}
 	if c.IsRunning && budget.QueryCount.Load() <= MaxUnrefusedQueries {
 		return nil
 	}
 	return fmt.Errorf("%w: running queries fill their memory limit of %s on a node, a share of --memory-limit", plan.ErrOverloaded, humanize.IBytes(uint64(budget.LimitBytes)))
+}
+
+// CheckRequestBytes returns an ErrLimit if the patterns and buffers of one request exceed what all queries may use together.
+func (b *Budget) CheckRequestBytes(sizeBytes int64) error {
+	if limitBytes := max(b.LimitBytes, minBufferLimitBytes) * 7 / 4; sizeBytes > limitBytes {
+		return fmt.Errorf("%w: the request and its regular expressions need %s of memory, expected at most %s, a share of --memory-limit; divide the query, or use plain lists such as a|b|c",
+			plan.ErrLimit, humanize.IBytes(uint64(sizeBytes)), humanize.IBytes(uint64(limitBytes)))
+	}
+	return nil
 }
 
 // Grow is resize for a part that has begun its work.
