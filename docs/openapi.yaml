@@ -1007,6 +1007,7 @@ components:
             severity: {type: string, enum: [notice, warning]}
             message: {type: string}
         is_directory_full: {type: boolean, description: New turbines are refused. Absent if false}
+        directory_wait: {type: string, description: Why new turbines get 503 although the metadata group has a leader. Absent otherwise}
         controller_failure: {type: string, description: Why the leader of the metadata group does not reconcile the cluster}
         health: {type: string, enum: [healthy, degraded, unavailable], description: "Unavailable with a critical problem, degraded with a warning"}
         problems:

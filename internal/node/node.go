@@ -266,7 +266,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, Nodes: listNodeIDs, Registerer: n.Registry,
 	})
 	n.Agent.Cache.Subscribe(func(current *clustermap.Map) { n.Router.ObserveShardCount(current.CountActiveShards()) })
-	n.Agent.AttachDirectory(n.directoryServer.IsFull)
+	n.Agent.AttachDirectory(n.directoryServer)
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.Layout().ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[clustermap.RestoredFromRecordKey],

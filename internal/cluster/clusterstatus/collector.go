@@ -124,6 +124,7 @@ func Build(observed *observation.Snapshot) Status {
 	status.IsHealingSuspended = placement.IsMassFailure(downCount, activeCount)
 	status.StaleNodes = slices.Compact(slices.Sorted(maps.Values(observed.StaleNodes)))
 	status.IsDirectoryFull = observed.FindControllerReport().IsDirectoryFull
+	status.DirectoryWait = observed.FindControllerReport().DirectoryWait
 	status.RetentionProblem = observed.FindControllerReport().RetentionProblem
 	status.ControllerFailure = observed.FindControllerReport().ControllerFailure
 	status.Diagnose()

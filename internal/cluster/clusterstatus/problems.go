@@ -151,8 +151,8 @@ func (s Status) FindProblems() []Problem {
 	for _, shard := range s.ListGroups() {
 		if s.isPending(shard) {
 			problems.add(observation.SeverityWarning, "Added shards that are not in use yet", clustermap.FormatShard(shard.ID),
-				"Wait: they start once each has a leader, whose first election needs all of the shard's nodes. "+
-					"If one of those is gone for good, run `sensorlog node force-recovery`; these shards hold no data.")
+				"Wait: they start once each has a leader, which needs two of the shard's nodes, or all if one has restarted meanwhile. "+
+					"If those are gone for good, run `sensorlog node force-recovery`; these shards hold no data.")
 			continue
 		}
 		problems.addShardProblems(shard, s.Nodes)
@@ -165,6 +165,7 @@ func (s Status) FindProblems() []Problem {
 	}
 	problems.addSeriesLimit(s.Shards)
 	problems.addFullDirectory(s)
+	problems.addDirectoryWait(s)
 	problems.addRetentionProblem(s)
 	return problems
 }
@@ -347,6 +348,13 @@ func (list *problemList) addFullDirectory(s Status) {
 	if s.IsDirectoryFull {
 		list.add(observation.SeverityWarning, fullDirectoryCondition, s.Metadata.Leader,
 			"If names are a mistake, remove them with `sensorlog delete` and run `sensorlog directory rebuild`. Otherwise raise --directory-limit on all nodes.")
+	}
+}
+
+func (list *problemList) addDirectoryWait(s Status) {
+	if s.DirectoryWait != "" {
+		list.add(observation.SeverityWarning, "Nodes whose directory waits for the shards, so that new turbines get 503", s.Metadata.Leader,
+			fmt.Sprintf("Wait, or start a node of each shard that has none running: %s.", s.DirectoryWait))
 	}
 }
 

@@ -37,6 +37,8 @@ type Status struct {
 	ControllerFailure string `json:"controller_failure,omitempty"`
 	// IsDirectoryFull means that new turbines are refused.
 	IsDirectoryFull bool `json:"is_directory_full,omitempty"`
+	// DirectoryWait says why new turbines get 503 although the metadata group has a leader.
+	DirectoryWait string `json:"directory_wait,omitempty"`
 	// RetentionProblem is zero while data expires on time.
 	RetentionProblem observation.RetentionProblem `json:"retention_problem,omitzero"`
 	// StaleNodes names the nodes that have stopped after a split of the cluster, members or not.

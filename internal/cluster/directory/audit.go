@@ -203,6 +203,25 @@ func (leader *leaderState) checkComplete() error {
 	return fmt.Errorf("no replica of shard %d has listed its turbines since the metadata group's last election, which may have followed a loss of its writes", shard)
 }
 
+// DescribeWait says why new turbines wait for the comparison with the shards or for a rebuild, or returns "".
+// It does so only once lookups fail for that reason, and if this node leads the metadata group in term.
+func (s *Server) DescribeWait(term topology.Term) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var err error
+	switch leader := s.leader; {
+	case leader == nil || leader.term != term:
+	case !s.isTableCurrentLocked(leader):
+		err = leader.rebuildErr
+	case leader.audit != nil && !s.config.Environment.Now().Before(leader.audit.waitDeadline):
+		err = leader.checkComplete()
+	}
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
 // answerKnownKeys is answerRequest for a table that may lack assignments. If an answer is missing, the reply has failure.
 func (l *lookup) answerKnownKeys(request *lookupRequest, config *Config, failure error) *lookupReply {
 	readOnly := *request

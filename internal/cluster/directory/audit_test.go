@@ -204,3 +204,26 @@ func TestShardThatIsDownBlocksNewTurbinesOnlyAfterMostVotersRebooted(t *testing.
 		})
 	}
 }
+
+func TestWaitForAnUnreachableShardIsDescribed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newRolledBackNode(t, 3)
+		leader, err := n.server.confirmLeader(time.Now().Add(lookupTimeout))
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.server.advanceAudit(leader)
+		early := n.server.DescribeWait(leader.term)
+		time.Sleep(auditTimeout)
+		if late := n.server.DescribeWait(leader.term); early != "" || late == "" || n.server.DescribeWait(leader.term+1) != "" {
+			t.Errorf("the wait is %q before auditTimeout and %q after it, expected only the latter, and only in term %d", early, late, leader.term)
+		}
+		n.lastPausedNode.Store(0)
+		time.Sleep(time.Minute)
+		n.server.awaitAudit(leader)
+		time.Sleep(time.Minute)
+		if actual := n.server.DescribeWait(leader.term); actual != "" {
+			t.Errorf("the wait is %q after the shard has answered, expected none", actual)
+		}
+	})
+}

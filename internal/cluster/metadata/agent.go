@@ -64,7 +64,7 @@ type Agent struct {
 
 	controllers *controller.Runner
 	// These supply the parts of the node's report that come from outside the control plane.
-	isDirectoryFull     atomic.Pointer[func(topology.Term) bool]
+	directory           atomic.Pointer[DirectoryReporter]
 	getClockSkew        atomic.Pointer[func() time.Duration]
 	describeStorage     atomic.Pointer[func() observation.StorageReport]
 	getRetentionProblem atomic.Pointer[func() observation.RetentionProblem]

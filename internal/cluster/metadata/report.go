@@ -13,12 +13,19 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
 
-// AttachDirectory lets the node's reports ask whether the directory is full in a term in which it leads the metadata group. isFull does no I/O.
-func (a *Agent) AttachDirectory(isFull func(topology.Term) bool) { a.isDirectoryFull.Store(&isFull) }
+// DirectoryReporter describes the directory in a term in which the node leads the metadata group. Its methods do no I/O.
+type DirectoryReporter interface {
+	IsFull(topology.Term) bool
+	DescribeWait(topology.Term) string
+}
+
+// AttachDirectory supplies the node's reports while it leads the metadata group.
+func (a *Agent) AttachDirectory(directory DirectoryReporter) { a.directory.Store(&directory) }
 
 func (a *Agent) reportDirectory(report *observation.NodeReport, term topology.Term) {
-	if isFull := a.isDirectoryFull.Load(); isFull != nil {
-		report.IsDirectoryFull = (*isFull)(term)
+	if directory := a.directory.Load(); directory != nil {
+		report.IsDirectoryFull = (*directory).IsFull(term)
+		report.DirectoryWait = (*directory).DescribeWait(term)
 	}
 }
 

@@ -33,7 +33,8 @@ type NodeReport struct {
 	StalledMoves      map[topology.ShardID]string `json:"stalled_moves,omitempty"`
 	// IsDirectoryFull is reported by the leader of the metadata group, from release 0.5.0 on.
 	IsDirectoryFull bool `json:"is_directory_full,omitempty"`
-	// RetentionProblem is reported likewise.
+	// DirectoryWait and RetentionProblem are reported likewise. The first says why new turbines wait.
+	DirectoryWait    string           `json:"directory_wait,omitempty"`
 	RetentionProblem RetentionProblem `json:"retention_problem,omitzero"`
 	// RouteEpochs are those of the leaders that the node has heard of, or the one reserved for the metadata group.
 	RouteEpochs replica.Epochs `json:"route_epochs,omitzero"`
