@@ -36,6 +36,17 @@ when three replicas name each other in a cycle.
 The cost: if the holder dies for good between the stop and the start, and the third node returns, the two need `node force-recovery`. That loses nothing if both disks are current. Stopping
 a whole cluster one node at a time has the same effect on the second node.
 
+### A holder that does not answer
+
+If one peer is dead and the other is silent during the shutdown, the replica leaves no token, and awaits both after a reboot. No rule can avoid that without a worse stall. This is reasoning; nothing was built.
+
+The replica B stops while A and C are silent. Suppose that its disk, after a reboot, may go on with A alone. Then no start of B may go on with C alone, not even one with a valid witness:
+B would commit with C, and a copy of its disk from the shutdown would then elect a leader with A. A has seen none of that, and cannot tell the copy from the reboot.
+So B must name one peer when it stops, and knows nothing then about which will return.
+
+It could name the peer that it heard last, and deliver the token after the reboot. If the other one returns instead, a mere restart of the process, which works today, would need a forced recovery, since a vouch cannot bypass a holder.
+That includes the last node of a cluster that is stopped one node at a time. The present stall ends with `node vouch`.
+
 ## Four and five voters
 
 At first only a group of exactly three voters used tokens. So beside a dead member of a metadata group of five, or of a shard in mid-move, a clean reboot still needed an operator. The reason was this

@@ -1,11 +1,16 @@
-# A new cluster was ready before its metadata group could survive a failure
+# A group waited for a founder that died before its first election
 
-**Found by** a CI run of `TestForcedRecoveryOnANodeWithAnOutdatedMapKeepsTheNewestLog`. It did not recur in the next 32 runs, 24 of them on the same build.
+**Found by** a CI run of `TestForcedRecoveryOnANodeWithAnOutdatedMapKeepsTheNewestLog`, and for added shards by a model's test on real processes.
 
-**How it showed.** Three founders were ready, and one was killed 270 ms after the cluster's creation. No controller had started. The other two had no metadata leader for 90 s, so no node could join.
+**How it showed.** Three founders were ready, and one was killed 270 ms after the cluster's creation. The other two had no metadata leader for 90 s, so no node could join.
+Likewise, added shards stayed pending beside a spare node, and the dead founder could not be removed.
 
-**Cause.** Since 02135d85 a founder does not read its placement from the controller, so `/ready` no longer implied that one had started. Why the two survivors elected no leader is **not known**.
+**Cause.** A founder's first poll awaited every peer, and a group's first election every vote. Killing each founder at 13 delays after the creation stalled 29 of the 30 runs up to 270 ms, and none of the 9 from 400 ms on.
+Since 02135d85 `/ready` no longer implied that the metadata group had passed that point. The refused handshakes (421) in the log are those to a founder without its identity yet; they only lengthen the window.
 
-**Fix.** A founding member of the metadata group is ready only after one linearizable read of the map. Other nodes make no such call, so the cost does not grow with the cluster.
+**Fix.** A [majority founds a group](../first-election.md) after 3 s. All 39 runs now have leaders within 4 s.
+A founding member of the metadata group is still ready only after the first controller has answered, because a restored cluster keeps the former rule.
 
-**Still open.** The stall itself, if a founder dies before that. It has no deterministic test, and neither has this fix.
+**Tests.** `TestClusterStartsWithoutALostFounder`, `TestAddedShardsStartWithoutALostFounder`, `TestFoundersSurviveTheLossOfOneAtEachStepOfTheFirstElection`, `TestNewClusterIsReadyOnlyAfterItsFirstController`.
+
+**A second fault.** `node force-recovery` took two founders that had finished their poll for a working majority, although their election needed the third (`TestForcedRecoveryListsARestoredGroupThatAwaitsAFounder`).

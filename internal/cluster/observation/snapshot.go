@@ -5,6 +5,8 @@ package observation
 import (
 	"maps"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -117,6 +119,30 @@ func (s *Snapshot) MayHaveData(shard topology.ShardID, id topology.ReplicaID) bo
 
 func (s *Snapshot) HasDiskFailure(id topology.NodeID) bool {
 	return s.Reports[id] != nil && s.Reports[id].DiskFailure != ""
+}
+
+// HasDiskError reports whether the node's disk has failed, and is not only full or stalled.
+func (s *Snapshot) HasDiskError(id topology.NodeID) bool {
+	return s.HasDiskFailure(id) && slices.ContainsFunc([]error{syscall.EIO, syscall.EROFS}, func(cause error) bool {
+		return strings.Contains(s.Reports[id].DiskFailure, cause.Error())
+	})
+}
+
+// IsBlockedByDiskError reports whether the group cannot commit, even with a leader, because each of its majorities has a voter with a disk error or without a report.
+// It is false unless both occur, and another voter works.
+func (s *Snapshot) IsBlockedByDiskError(group *clustermap.Group) bool {
+	var workingCount, failedCount, absentCount int
+	for _, id := range group.Members() {
+		switch {
+		case s.Reports[id.Node()] == nil:
+			absentCount++
+		case s.HasDiskError(id.Node()):
+			failedCount++
+		case !s.HasDiskFailure(id.Node()):
+			workingCount++
+		}
+	}
+	return workingCount > 0 && failedCount > 0 && absentCount > 0 && 2*(failedCount+absentCount) > len(group.Members())
 }
 
 // FindControllerReport returns the report of the node that leads the metadata group, or an empty one.

@@ -1,29 +1,73 @@
 package recovery
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
 	"github.com/juniper-grid/sensorlog/internal/cluster/placement/placementtest"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 )
 
-// n3 is lost, and n2 runs on a failed disk, so the shard cannot commit.
-func TestKnownIssueForcedRecoveryOmitsAShardBesideARunningNodeWithAFailedDisk(t *testing.T) {
-	isPlanned := func(observed *observation.Snapshot) bool {
-		return slices.ContainsFunc(planForcedRecovery(observed), func(recovery ForcedRecovery) bool { return recovery.Shard == "0" && recovery.Node == "n1" })
+// observeFailedDisk returns runningCount of three nodes. The disk of n2 has diskFailure, and the replica at leaderIndex leads unless that is -1.
+func observeFailedDisk(runningCount, leaderIndex int, diskFailure string) *observation.Snapshot {
+	replicas := slices.Repeat([]observation.ReplicaReport{{Term: 2, LastTerm: 2, LastIndex: 9}}, runningCount)
+	if leaderIndex >= 0 {
+		replicas[leaderIndex].IsLeader = true
 	}
-	intact := observation.ReplicaReport{LastTerm: 1, LastIndex: 9}
-	if !isPlanned(placementtest.ObserveFounders(intact)) {
-		t.Fatal("no recovery is planned although n2 is stopped")
+	observed := placementtest.ObserveFounders(replicas...)
+	observed.Reports[2].DiskFailure = diskFailure
+	return observed
+}
+
+func isShardKeptOnFirstNode(recovery ForcedRecovery) bool {
+	return recovery.Shard == "0" && recovery.Node == "n1"
+}
+
+func TestForcedRecoveryListsAShardBesideARunningNodeWithADiskError(t *testing.T) {
+	for _, test := range []struct {
+		runningCount int
+		diskFailure  string
+		expected     bool
+	}{
+		{2, "sync wal: input/output error", true},
+		{2, "open wal: read-only file system", true},
+		{2, "no space left on device", false},
+		{2, "", false},
+		{3, "input/output error", false},
+	} {
+		for leaderIndex := -1; leaderIndex < 2; leaderIndex++ {
+			plan := planForcedRecovery(observeFailedDisk(test.runningCount, leaderIndex, test.diskFailure))
+			if actual := slices.ContainsFunc(plan, isShardKeptOnFirstNode); actual != test.expected {
+				t.Errorf("%+v, leaderIndex = %d: the plan is %+v", test, leaderIndex, plan)
+			}
+		}
 	}
-	observed := placementtest.ObserveFounders(intact, intact)
-	observed.Reports[2].DiskFailure = "input/output error"
-	var result error
-	if !isPlanned(observed) {
-		result = errors.New("no recovery of shard 0 from n1 is planned while n2 runs")
+}
+
+// A leader appends the writes of its clients, although it cannot commit them.
+func TestListingStaysValidWhileABlockedLeaderAppends(t *testing.T) {
+	observed := observeFailedDisk(2, 0, "input/output error")
+	listing := planForcedRecovery(observed)
+	observed.FindReplica(0, 1).LastIndex += 3
+	later := buildRecoveryResult(observed)
+	if err := later.checkPlan(listing); err != nil {
+		t.Errorf("error = %v with a longer log, expected nil", err)
 	}
-	knownissue.ExpectFailure(t, result)
+	observed.FindReplica(0, 1).LastIndex -= 3
+	if buildRecoveryResult(observed).checkPlan(later.Shards) == nil {
+		t.Error("a shorter log than the listed one was accepted")
+	}
+}
+
+// The other two founders are not recovering, but their first election needs the third.
+func TestForcedRecoveryListsARestoredGroupThatAwaitsAFounder(t *testing.T) {
+	for lastTerm, expected := range map[topology.Term]bool{1: true, 2: false} {
+		restored := observation.ReplicaReport{Term: lastTerm, LastTerm: lastTerm, LastIndex: 9}
+		observed := placementtest.ObserveFounders(restored, restored)
+		observed.Map.RestoredTerm = 1
+		if plan := planForcedRecovery(observed); slices.ContainsFunc(plan, isShardKeptOnFirstNode) != expected {
+			t.Errorf("lastTerm = %d: the plan is %+v, expected shard 0 in it: %t", lastTerm, plan, expected)
+		}
+	}
 }

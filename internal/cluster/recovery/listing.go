@@ -44,7 +44,7 @@ func (r *ForcedRecovery) describeDifference(listed ForcedRecovery) string {
 	switch {
 	case len(lostNodes) > 0:
 		return fmt.Sprintf("would also give up %v", lostNodes)
-	case r.Node != listed.Node || r.LastIndex != listed.LastIndex:
+	case r.Node != listed.Node || r.LastIndex < listed.LastIndex || r.LastIndex > listed.LastIndex && !r.hasLeader:
 		return fmt.Sprintf("would keep the log of %s through index %d", r.Node, r.LastIndex)
 	case r.DiscardedLastIndex != 0 && (r.DiscardedLastIndex != listed.DiscardedLastIndex || r.DiscardedNode != listed.DiscardedNode):
 		return fmt.Sprintf("would discard the newer log of %s through index %d", r.DiscardedNode, r.DiscardedLastIndex)

@@ -33,6 +33,8 @@ type ForcedRecovery struct {
 
 	group    *clustermap.Group
 	survivor topology.ReplicaID
+	// hasLeader means that a leader cannot commit because of a disk error. The kept log may then grow after the listing.
+	hasLeader bool
 	// isAbsent means that the survivor's node no longer has that replica.
 	isAbsent bool
 	// emptyOrphan is a replica that an earlier attempt has created on that node, and that is in the way of a new one.
@@ -80,16 +82,17 @@ func (r ForcedRecoveryResult) IsComplete() bool {
 }
 
 // planForcedRecovery selects the groups without a leader or a healthy majority
-// that have a member that is absent or has lost data.
+// that have a member that is absent or has lost data, and those that an absent member and a disk error block.
 func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 	m := observed.Map
 	recoveries := []ForcedRecovery{}
 	for index := range m.Groups {
 		group := &m.Groups[index]
-		if observed.FindLeader(group.Shard) != nil || awaitsOnlyMetadataGroup(observed, group) {
+		hasLeader, isBlocked := observed.FindLeader(group.Shard) != nil, observed.IsBlockedByDiskError(group)
+		if hasLeader && !isBlocked || awaitsOnlyMetadataGroup(observed, group) {
 			continue
 		}
-		recovery := ForcedRecovery{Shard: clustermap.FormatShard(group.Shard), group: group, reportedMembers: observed.ListReportedMembers(group)}
+		recovery := ForcedRecovery{Shard: clustermap.FormatShard(group.Shard), group: group, hasLeader: hasLeader, reportedMembers: observed.ListReportedMembers(group)}
 		newest := findNewestReplica(observed, group, func(*observation.ReplicaReport) bool { return true })
 		kept := chooseSurvivor(observed, group, newest)
 		missingIndex := slices.IndexFunc(group.Members(), func(id topology.ReplicaID) bool {
@@ -132,7 +135,7 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 		isSingleNodeLost := len(m.Nodes) == 1 && newest != nil && newest.LastIndex > 0 && newest.Has(observation.LostData)
 		isMajorityLost = isMajorityLost || isSingleNodeLost || needsRolledBackVoter(observed, group, newest)
 		isRolledBack := isRolledBack(observed, group, newest)
-		if !isRolledBack && (len(recovery.LostNodes) == 0 && !isMajorityLost || hasHealthyMajority(observed, group, newest)) {
+		if !isRolledBack && !isBlocked && (len(recovery.LostNodes) == 0 && !isMajorityLost || hasHealthyMajority(observed, group, newest)) {
 			continue
 		}
 		if recovery.survivor != 0 {
@@ -321,6 +324,10 @@ func chooseSurvivor(observed *observation.Snapshot, group *clustermap.Group, new
 
 // hasHealthyMajority reports whether the voters in the newest log can elect a leader. The target of a move counts only once it is one of them.
 func hasHealthyMajority(observed *observation.Snapshot, group *clustermap.Group, newest *observation.ReplicaReport) bool {
+	needsEveryFounder := observed.Map.RestoredTerm > 0 || observed.Map.FormatVersion < topology.Format7
+	if needsEveryFounder && newest != nil && newest.LastTerm <= observed.Map.RestoredTerm {
+		return observed.CountHealthy(group) == len(group.Replicas)
+	}
 	isHealthy := func(id topology.ReplicaID) bool { return observed.IsHealthy(group.Shard, id) }
 	if newest != nil && len(newest.Voters) > 0 {
 		return newest.HasQuorum(isHealthy)

@@ -319,7 +319,7 @@ func TestFailedDiskThatAMajorityNeedsIsNamed(t *testing.T) {
 			replicas[0].IsLeader = hasLeader
 			observed := placementtest.ObserveFounders(replicas...)
 			for _, node := range test.failedDisks {
-				observed.Reports[node].DiskFailure = "input/output error"
+				observed.Reports[node].DiskFailure = "no space left on device"
 			}
 			if refusal := buildRecoveryResult(observed).DiskRefusal; (refusal == "") != (test.expected == "") || !strings.Contains(refusal, test.expected) {
 				t.Errorf("%s, hasLeader = %t: the refusal is %q, expected %q", name, hasLeader, refusal, test.expected)
@@ -331,20 +331,6 @@ func TestFailedDiskThatAMajorityNeedsIsNamed(t *testing.T) {
 			if isNamed != (test.expected != "") {
 				t.Errorf("%s, hasLeader = %t: the problems are %+v, expected %q", name, hasLeader, problems, test.expected)
 			}
-		}
-	}
-}
-
-// n3 is lost, and n2 runs on a failed disk. Its replica cannot be fenced, and could form a majority with a returning n3.
-func TestForcedRecoveryNeedsTheNodeOfAFailedDiskStopped(t *testing.T) {
-	leader := observation.ReplicaReport{LastIndex: 9, LastTerm: 2, IsLeader: true}
-	running := placementtest.ObserveFounders(leader, observation.ReplicaReport{LastIndex: 8, LastTerm: 2})
-	running.Reports[2].DiskFailure = "input/output error"
-	leader.IsLeader = false // It steps down without a majority.
-	for observed, expected := range map[*observation.Snapshot]bool{running: false, placementtest.ObserveFounders(leader): true} {
-		plan := planForcedRecovery(observed)
-		if actual := slices.ContainsFunc(plan, func(recovery ForcedRecovery) bool { return recovery.Shard == "0" }); actual != expected {
-			t.Errorf("with %d reports the plan %+v lists shard 0: %t, expected %t", len(observed.Reports), plan, actual, expected)
 		}
 	}
 }

@@ -58,7 +58,11 @@ func (r *redundancyRecord) isRedundant(status replica.Status, epoch uint32) bool
 }
 
 func (s *server) handleFence(ctx context.Context, group *clustermap.Group, request Request) (consensus.Position, error) {
-	logEnd, err := s.local.Engine().Fence(ctx, group.Shard, request.Replica, group.Epoch)
+	refusingEpoch := group.Epoch // A leader of this epoch or a later one prevents the fence.
+	if request.IsLeaderBlocked {
+		refusingEpoch++
+	}
+	logEnd, err := s.local.Engine().Fence(ctx, group.Shard, request.Replica, refusingEpoch)
 	if status, _ := s.local.FindReplicaStatus(group.Shard); err == nil && status.ID == request.Replica {
 		s.redundancy.recordFence(status, request)
 	}

@@ -64,7 +64,8 @@ func (s *server) fenceOtherReplicas(ctx context.Context, group *clustermap.Group
 	current := s.cache.Map()
 	// The request may have waited for a paused process.
 	observed := observation.Collect(ctx, s.local.Endpoint, current, current.ShardNodes(group.Shard))
-	if leader := observed.FindLeader(group.Shard); leader != nil {
+	leader := observed.FindLeader(group.Shard)
+	if leader != nil && !observed.IsBlockedByDiskError(group) {
 		return rpc.Refusef("the shard was not changed, because node %q leads it by now", current.NodeName(leader.ID.Node()))
 	}
 	others := slices.Compact(slices.Sorted(slices.Values(append(observed.ListReportedMembers(group), request.ReportedMembers...))))
@@ -81,7 +82,7 @@ func (s *server) fenceOtherReplicas(ctx context.Context, group *clustermap.Group
 	failures := make([]error, len(others))
 	rpc.ForEachConcurrently(others, func(index int, id topology.ReplicaID) {
 		replies[index], failures[index] = s.replicas.Send(fenceCtx, id.Node(), group, Request{
-			Operation: Fence, Replica: id, Term: request.Term, KeptLogEnd: keptLogEnd, KeptCommitIndex: keptCommitIndex,
+			Operation: Fence, Replica: id, Term: request.Term, KeptLogEnd: keptLogEnd, KeptCommitIndex: keptCommitIndex, IsLeaderBlocked: leader != nil,
 		})
 	})
 	if err := errors.Join(failures...); err != nil {

@@ -56,6 +56,8 @@ type Request struct {
 	KeptLogEnd consensus.Position `json:"kept_log_end,omitzero"`
 	// KeptCommitIndex is the commit index of that log.
 	KeptCommitIndex topology.LogIndex `json:"kept_commit_index,omitempty"`
+	// IsLeaderBlocked, in a fence, means that the group's leader cannot commit, so that a replica stops although it has one.
+	IsLeaderBlocked bool `json:"is_leader_blocked,omitempty"`
 }
 
 // Reply holds the results of all operations. Each operation sets only its own.

@@ -154,10 +154,9 @@ func (r *Replica) handleVoteResponse(m *Message) {
 	r.countVotes()
 }
 
-// countRequiredVotes returns a majority, or every voter for the group's first leader.
-// Once any log exists, a voter that is in term 0 has therefore lost its disk.
+// countRequiredVotes returns a majority, or every voter while awaitsEveryFounder.
 func (r *Replica) countRequiredVotes() int {
-	if r.log.last().Term <= r.config.RestoredTerm {
+	if r.awaitsEveryFounder() {
 		return len(r.Membership().Voters)
 	}
 	return r.Membership().majority()

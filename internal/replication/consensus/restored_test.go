@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // newRestoredCluster returns a group whose founders have installed a backup, and not run yet.
@@ -31,6 +32,17 @@ func TestFirstElectionOfARestoredGroupNeedsEveryFounder(t *testing.T) {
 		t.Fatalf("leaders = %v, expected none without the vote of A", c.leaders)
 	}
 	c.requireProgress(A, B, C)
+}
+
+func TestKnownIssueRestoredGroupWaitsForADeadFounder(t *testing.T) {
+	c := newRestoredCluster(t)
+	c.run(A, B, C)
+	c.tick(10*electionTicks, B, C)
+	var result error
+	if len(c.leaders) == 0 {
+		result = errors.New("two of three founders have elected no leader")
+	}
+	knownissue.ExpectFailure(t, result)
 }
 
 func TestRestoredGroupNoticesTwoLostDisksAfterItsFirstElection(t *testing.T) {

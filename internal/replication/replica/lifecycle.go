@@ -26,6 +26,18 @@ type lifecycle struct {
 	// unfoundedShards are the added shards whose founding replica is still to be created. With isFounding, that of the first is being opened.
 	unfoundedShards []topology.ShardID
 	isFounding      bool
+	// newShards has the arguments of Host.MarkNewShards.
+	newShards map[topology.ShardID]bool
+}
+
+// MarkNewShards states that this process has run since before shards were added. It precedes the SetShards that announces them.
+func (h *Host) MarkNewShards(shards []topology.ShardID) {
+	if h.lifecycle.newShards == nil {
+		h.lifecycle.newShards = map[topology.ShardID]bool{}
+	}
+	for _, shard := range shards {
+		h.lifecycle.newShards[shard] = true
+	}
 }
 
 // openGroup opens a replica's store, and starts its log at the end of the segments.
@@ -73,6 +85,12 @@ func (c *lifecycle) startGroup(replayed *replayedGroup, isRecovering bool) {
 		state.Membership = g.founding
 	}
 	g.core = consensus.New(replayed.id, &c.config, g, state, c.now)
+	if isPending {
+		g.core.MarkPending()
+	}
+	if !c.options.IsFoundingOver {
+		g.core.MarkFirstDisk()
+	}
 	c.addGroup(g)
 }
 
@@ -113,7 +131,7 @@ func (c *lifecycle) addFoundingReplicas(foundingReplicas map[topology.ShardID][]
 }
 
 // foundNextGroup opens one founding replica at a time, in the background, because a new directory takes several syncs.
-// It starts as recovering, like one that is absent at the start of the process: another disk may have held it.
+// Unless the shard is newer than this process, another disk may have held the replica, so it starts as recovering.
 func (c *lifecycle) foundNextGroup() {
 	if c.isFounding || c.now < c.createRetryTick {
 		return
@@ -141,7 +159,7 @@ func (c *lifecycle) foundNextGroup() {
 			c.unfoundedShards = c.unfoundedShards[1:]
 			c.deleteStore(key.shard, opened, directory)
 		default:
-			c.startGroup(c.newGroup(key, opened, report), true)
+			c.startGroup(c.newGroup(key, opened, report), !c.newShards[key.shard])
 		}
 		c.foundNextGroup()
 	})
