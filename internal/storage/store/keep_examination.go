@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 
@@ -25,7 +26,8 @@ func (s *Store) AwaitsKeepExamination() bool {
 	return isDue
 }
 
-// ExamineKeptSeries returns the command that finishes the next keep.Examination, or nil if none is due or ctx has ended.
+// ExamineKeptSeries returns the command that finishes the next keep.Examination, or nil if none is due, ctx has ended,
+// or the object store does not answer.
 // A series has lost nothing if it has readings, none of which is a string, and neither a rollup nor a trace of a string below its floor.
 func (s *Snapshot) ExamineKeptSeries(ctx context.Context) []byte {
 	due, isDue := s.keep.FindExamination()
@@ -35,16 +37,19 @@ func (s *Snapshot) ExamineKeptSeries(ctx context.Context) []byte {
 	reader := s.NewReader()
 	reader.SetObjectAccess(ObjectAccess{Context: ctx})
 	var intact series.Set
+	isInterrupted := false
 	listTombstones := sync.OnceValues(func() ([]memtable.Tombstone, error) { return s.listTombstones(0) })
 	s.Catalog().VisitSet(due.Series, func(selection catalog.Selection) bool {
-		if fields, err := reader.findIntactFields(selection, due.Floor); err == nil { // A source that cannot be read keeps its floor.
+		fields, err := reader.findIntactFields(selection, due.Floor)
+		if err == nil { // A damaged source keeps its floor.
 			intact = intact.AddFields(selection.Source, slices.DeleteFunc(fields, func(field row.FieldIndex) bool {
 				return reader.mayHaveExpiredStrings(selection.Source, field, due.Floor, listTombstones)
 			}))
 		}
-		return ctx.Err() == nil
+		isInterrupted = ctx.Err() != nil || errors.Is(err, segment.ErrObject) && !errors.Is(err, segment.ErrObjectLost)
+		return !isInterrupted
 	})
-	if ctx.Err() != nil {
+	if isInterrupted || ctx.Err() != nil {
 		return nil
 	}
 	kind := byte(keepExamination)

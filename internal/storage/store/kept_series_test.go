@@ -1,7 +1,9 @@
 package store
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/dedup"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
+	"github.com/juniper-grid/sensorlog/internal/sys/objectstore/objectstoretest"
 	"github.com/juniper-grid/sensorlog/internal/sys/vfs/memfs"
 	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
@@ -52,7 +55,9 @@ func (f keepFixture) requireDays(field string, expected ...int64) {
 	index, _ := snapshot.Catalog().LookupField(source, []byte(field))
 	var days []int64
 	selection := catalog.Selection{Source: source, Fields: []row.FieldIndex{index}}
-	requireNoError(f.t, snapshot.NewReader().Read(selection, row.AllTime, func(_ row.FieldIndex, timestamps []int64, _ *codec.Column) error {
+	reader := snapshot.NewReader()
+	reader.SetObjectAccess(ObjectAccess{Context: f.t.Context()})
+	requireNoError(f.t, reader.Read(selection, row.AllTime, func(_ row.FieldIndex, timestamps []int64, _ *codec.Column) error {
 		for _, timestamp := range timestamps {
 			days = append(days, timestamp/segment.Day)
 		}
@@ -238,4 +243,21 @@ func TestKeptReadingsAreRewrittenOnlyForTheRollupsFloor(t *testing.T) {
 		t.Fatalf("the first segment is file %d after a later readings floor, expected %d", actual, number)
 	}
 	requireReadingCount(51, 45, 0)
+}
+
+func TestExaminationWaitsForTheObjectStore(t *testing.T) {
+	r := newTieredReplica(t)
+	r.writeDays(20, 21, "t0")
+	r = r.copyDisk(r.diskID) // Its caches are empty.
+	f := keepFixture{r.testReplica, t}
+	f.applyCommand(EncodeRetention(10*segment.Day, math.MinInt64))
+	f.applyCommand(EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{"power"}}))
+	r.objects.Hook = func(context.Context, objectstoretest.Operation, string, []byte) error { return io.ErrNoProgress }
+	if f.examineKeptSeries() != nil {
+		t.Fatal("the examination has a result during the outage, expected none")
+	}
+	r.objects.Hook = nil
+	f.applyCommand(f.examineKeptSeries())
+	f.writeReading("power", 6, row.IntValue(1))
+	f.requireDays("power", append([]int64{6}, slices.Repeat([]int64{20}, tieredRowsPerDay)...)...)
 }

@@ -233,3 +233,18 @@ func TestKnownIssueCopyWithTheSameDiskIDsDeletesObjects(t *testing.T) {
 	_, err := original.copyDisk(original.diskID).countReadings("power")
 	knownissue.ExpectFailure(t, err)
 }
+
+// Old disks with the same IDs run beside the cluster for a moment, and stop just after an upload.
+func TestUploadOfAnotherHistoryIsPublishedAtOnce(t *testing.T) {
+	t.Parallel()
+	present := newTieredReplica(t)
+	present.writeDays(0, 1, "t1")
+	stale := present.copyDisk(present.diskID)
+	stale.runJobs(0)
+	uploaded := stale.writeDays(1, 2, "t1")
+	present.term = stale.term + 1
+	present.runPastGracePeriod()
+	if !present.hasObject(uploaded) {
+		t.Error("the cluster has removed the only copy of the other history's readings")
+	}
+}

@@ -102,7 +102,8 @@ func (w *Worker) ListStubs(current *manifest.Version) Stubs {
 }
 
 func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, settings Settings, earliest time.Time) job {
-	isUnchanged := w.collectTerm == request.Term && w.collectSettings == settings && slices.Equal(w.collectPeers, request.Peers)
+	isUnchanged := w.collectTerm == request.Term && w.collectSettings == settings && slices.Equal(w.collectPeers, request.Peers) &&
+		w.collectListingCount == len(current.Objects.History) // Only the published list protects a new object from another history.
 	interval := min(maxCollectInterval, max(settings.Grace/publicationsPerGrace, time.Second))
 	if w.isWithin(w.collectTime, interval) && isUnchanged || w.isDelayed(collectJobName) {
 		return nil
@@ -114,7 +115,7 @@ func (w *Worker) chooseCollectJob(current *manifest.Version, request Request, se
 			return nil, fmt.Errorf("delete unused objects: %w", err)
 		}
 		if c.removalCount < maxRemovalCount {
-			w.collectSettings, w.collectPeers = settings, request.Peers
+			w.collectSettings, w.collectPeers, w.collectListingCount = settings, request.Peers, len(c.history)
 			w.collectTime, w.collectTerm = w.Now(), request.Term
 		}
 		return nil, nil

@@ -105,6 +105,7 @@ type Worker struct {
 	collectSettings        Settings
 	collectTerm            topology.Term
 	collectPeers           []topology.ReplicaID
+	collectListingCount    int
 	published              map[string]publication      // By directory.
 	ownDiskIDs             []uint64                    // Ascending. See collection.
 	peerCallTime           time.Time                   // The end of the last job of choosePeerDisksJob.
