@@ -17,6 +17,7 @@
 | User | Window | Target | Timeout |
 |---|---|---|---|
 | Downloads of segments and rollups | The next chunk of one shard, from 8 KiB to 1 MiB | 3 s | 15 s |
+| [Entries](#entries) | All groups' entries in transit to one peer, from 128 KiB, and at least one | 2 s | None |
 | The Go client and `import` | The batches in flight, from 480 kB, and at least one | 15 s | 1 minute of silence |
 
 A batch cannot be divided, so the client's timeout also restarts with each piece that the connection takes or delivers. The client waits for the window before it encodes a batch, so a waiting batch uses the IDs that an earlier one has learned and is several times smaller.
@@ -57,6 +58,42 @@ Catch-up of 24 shards through the kernel's `tbf` with an MTU of 1,500, where bot
 **Cost.** A shard's first download takes 3 more calls. `ABSENCE=pause:20 BEFORE=20 AFTER=8 bench/catch-up.sh` at 2.5 million readings/s on three cores took 2.2 s in all three runs before and all three after; it samples once a second.
 A new or idle client sends one large batch alone before the others. An import of 16 million readings on loopback took 4.69, 4.36 and 4.44 s before, and 5.00, 4.40 and 4.82 s after, alternately.
 
+## Entries
+
+Entries had a fixed window of 24 MiB per peer. [Behind a proxy](bugs/entries-exceed-a-slow-link.md), heartbeats and votes waited minutes behind them, and the frame connection timed out again and again.
+
+| Option | Why not, or why |
+|---|---|
+| A smaller window per group | Each group sends at least one entry, and a single busy group needs all of a fast link |
+| Measure by acknowledgments | Not built. They follow a sync, so a slow disk would shrink the window and with it the batch of each sync |
+| Measure by heartbeat responses | Not built. Each step of growth on a fast link would take 100 ms |
+| **A receipt for each half of a window** | Chosen. The peer answers as it reads the frame. It needs format 7 |
+
+This window does not start again after an idle period, since every burst on a fast link would then wait for several round trips. Groups take turns, and up to 1 KiB per group needs no room, so that a new term commits at once.
+A leader no longer probes a follower that has nothing unacknowledged, which would have cost 10 messages per second for each waiting group.
+
+A follower of 24 shards returns behind the proxy, another node is killed, and a write to all shards waits for the backlog. One run each:
+
+| Link | Backlog | Version | Seconds | Useful share | Leader starts |
+|---|---|---|---|---|---|
+| 256 kbit/s | 8 entries of 280 kB | Before | Over 150 | | 274 |
+| | | [Late votes count](bugs/no-election-beside-slow-voter.md), two runs | 86; over 110 | 81%; none | 52; 91 |
+| | | And a closed window has no timeout | 101 | 69% | 68 |
+| | | And the window | 88 | 80% | 27 |
+| 256 kbit/s | 96 entries of 20 kB | Before | Over 150 | | 242 |
+| | | Late votes count, two runs | 80; 79 | 75%; 76% | 46; 54 |
+| | | And a closed window has no timeout | 74 | 81% | 50 |
+| | | And the window | 74 | 81% | 34 |
+| 256 kbit/s | 24 entries of 280 kB | All three | 260 | 81% | 25 |
+| 256 kbit/s | 2 entries of 1.6 MB | All three | 122 | 82% | 50 |
+| 2 Mbit/s | 24 entries of 280 kB | All three | 28 | 95% | 25 |
+| 10 Mbit/s | 96 entries of 280 kB | All three | 22 | 96% | 32 |
+
+**A wrong guess** was that the window alone explained the failure. Much of it was the election, whose votes waited behind entries for longer than its timeout.
+
+**Cost.** Three nodes of one core took 7.32, 7.39 and 7.86 million readings/s before, and 7.27, 7.64 and 6.90 after, alternately, on a shared machine. Per server CPU second that is 5.7, 5.9 and 5.1 million before, and 5.9, 5.8 and 6.4 after.
+The first burst on a new connection waits for up to four round trips while the window grows.
+
 ## Other fixed timeouts on these paths
 
 - A node ended every upload after 5 minutes, so a legal batch of 16 MiB never passed 256 kbit/s. Each 16 kB received now adds a second. A node that is short of memory still aborts slow uploads.
@@ -70,6 +107,5 @@ Both were found by reading, and have unit tests only.
 - After a large attempt has timed out, the next one waits longer by its size at 256 kbit/s. With a `RequestTimeout` of 5 s, a second silent connection delayed its batch by 46 s.
 - A backlog of small batches shares the link with a large one, which can then time out behind a proxy that buffers. In simulated time at 2 Mbit/s, 1 MiB among 100 batches of 200 kB was unfinished after a minute.
 - At 256 kbit/s, catch-up gets half of the link. The rest is a constant 120 kbit/s in both directions together, probably the heartbeats of 25 groups with their TCP overhead.
-- Entries have a fixed window of 24 MiB per peer, and frames of up to 4 MiB. Behind the proxy at 256 kbit/s, a backlog of 24 entries of 280 kB was unfinished after 300 s: the frame connection timed out again and again, and each time lost its frame.
-  The likely cause is the retransmission timeout of 2 s on a window that the proxy keeps closed, since `tbf` showed no such timeout. A smaller backlog passed that proxy at 1 Mbit/s.
-  A fix needs one window for all groups of a peer, because each group sends at least one entry. `TestKnownIssueEntriesInFlightExceedASlowLink` shows the excess.
+- An entry is not divided. While one takes over 15 s, its follower hears no heartbeat, and the shards that need that follower hold an election. The entry still arrives once.
+- A link that slows down at once still has its earlier window in transit, up to 24 MiB. Forwarded writes have no window.

@@ -5,7 +5,6 @@
 **Tests.** Each has a `TestKnownIssue...` test in the package of its cause, whose comment states that cause; [known issues](../../docs/known-issues.md) lists them.
 They scale the trigger down, and use simulated time, counted work or measured buffers. So a test shows the cause, but not the resident memory or the duration of the real failure.
 
-- The election test delays a voter's messages, and the flush test occupies all flush workers. Neither slows a disk.
 - The catch-up test gives one download 256 kbit/s, in place of 24 that share a link.
 - `import` over a slow uplink has the cause of the Go client's backlog, and shares its test.
 - The directory's test of memory shows that the table exceeds its class, but not the copies of a rebuild. The audit's test does not show the abandoned computations.
