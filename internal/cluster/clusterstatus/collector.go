@@ -89,6 +89,7 @@ func Build(observed *observation.Snapshot) Status {
 			Name: node.Name, HTTPAddress: node.HTTPAddress, PeerAddress: node.PeerAddress, Zone: node.Zone, Host: node.Host,
 			State: node.State, IsReachable: report != nil, ReplicaCount: replicaCounts[node.Name], LeaderCount: leaderCounts[node.Name],
 		}
+		nodeStatus.IsCertificateExpired = slices.Contains(observed.ExpiredNodes, node.ID)
 		if report != nil {
 			nodeStatus.FreeBytes = report.FreeBytes
 			nodeStatus.DiskFailure = report.DiskFailure

@@ -173,6 +173,9 @@ func (s Status) FindProblems() []Problem {
 func (list *problemList) addNodeProblems(node NodeStatus, isHealingSuspended bool) {
 	switch {
 	case node.State == NodeStale:
+	case node.IsCertificateExpired:
+		list.add(observation.SeverityWarning, "Unreachable nodes whose certificate has expired", node.Name,
+			"Renew it with `sensorlog certificates`, and restart them. If it should be valid, check the clocks.")
 	case node.State == NodeDrained && !node.IsReachable:
 		list.add(observation.SeverityWarning, "Unreachable drained nodes", node.Name, "Restart them, or run `sensorlog node remove NAME`.")
 	case node.State == NodeDrained:

@@ -69,6 +69,8 @@ type NodeStatus struct {
 	LeaderCount  int                  `json:"leader_count"`
 	DiskBytes    int64                `json:"disk_bytes"`
 	FreeBytes    int64                `json:"free_bytes"`
+	// IsCertificateExpired says why the node is not reachable.
+	IsCertificateExpired bool `json:"certificate_expired,omitempty"`
 	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge segments.
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`

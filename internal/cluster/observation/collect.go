@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/transport"
 )
 
 // A new controller has no connections. Opening hundreds at once stalls a small machine for long enough to cost it its
@@ -35,16 +36,21 @@ func Collect(ctx context.Context, endpoint *rpc.Endpoint, clusterMap *clustermap
 func CollectPaced(ctx context.Context, endpoint *rpc.Endpoint, clusterMap *clustermap.Map, nodes []topology.NodeID, callInterval time.Duration) *Snapshot {
 	startTime := time.Now()
 	var mutex sync.Mutex
+	var expiredNodes []topology.NodeID
 	reports := map[topology.NodeID]*NodeReport{}
 	timeout := clusterMap.ScaleInterval(rpc.CallTimeout, 2*time.Millisecond)
 	rpc.ForEachConcurrently(nodes, func(index int, node topology.NodeID) {
 		rpc.Sleep(ctx, time.Until(startTime.Add(time.Duration(index-unpacedNodeCount)*callInterval)))
 		report, err := ReportProcedure.CallWatched(ctx, endpoint, node, timeout, struct{}{})
+		mutex.Lock()
+		defer mutex.Unlock()
 		if err == nil && report != nil {
-			mutex.Lock()
-			defer mutex.Unlock()
 			reports[node] = report
+		} else if transport.IsPeerCertificateExpired(err) {
+			expiredNodes = append(expiredNodes, node)
 		}
 	})
-	return NewSnapshot(clusterMap, reports)
+	snapshot := NewSnapshot(clusterMap, reports)
+	snapshot.ExpiredNodes = expiredNodes
+	return snapshot
 }

@@ -22,11 +22,13 @@ type Snapshot struct {
 	Replicas map[topology.ShardID][]*ReplicaReport
 	// StaleNodes names the nodes on the stale side of a split, members or not, by peer address. They count as unreachable.
 	StaleNodes map[string]string
+	// ExpiredNodes lists the nodes that could not be asked because their certificate has expired.
+	ExpiredNodes []topology.NodeID
 }
 
 // NewSnapshot indexes the reports by shard. It retains reports, and deletes those of stale nodes from it.
 func NewSnapshot(clusterMap *clustermap.Map, reports map[topology.NodeID]*NodeReport) *Snapshot {
-	s := &Snapshot{clusterMap, reports, map[topology.ShardID][]*ReplicaReport{}, map[string]string{}}
+	s := &Snapshot{Map: clusterMap, Reports: reports, Replicas: map[topology.ShardID][]*ReplicaReport{}, StaleNodes: map[string]string{}}
 	for _, report := range reports {
 		if report != nil {
 			maps.Copy(s.StaleNodes, report.StaleNodes)
