@@ -7,7 +7,7 @@ so writes alone could leave a disk that no command freed. Another program could 
 
 | Choice | Reason |
 |---|---|
-| Batches and flushes do not call the allocator | A standing demand reserves for them, and a poll turns it into a level that heartbeats carry. A write reads that level |
+| Batches and flushes do not call the allocator | A standing demand reserves for them, and a poll turns it into a level that heartbeats carry. A write reads that level, and [a count of the bytes logged since](#batches-reserve-their-space) |
 | Rollups and rewrites reserve as they grow | Their size is unknown, and a rewrite's upper bound, its input, would refuse the deletion of a whole large segment. One job per priority may grow within the reserve, or all could fail together |
 | Final rollups get only half of the space for a rewrite, [with one exception](#a-floor-after-batches-have-used-the-margin) | They stay, and can be larger than the readings. With all of it, a floor could block the deletion that would help |
 | A floor on a full disk invalidates the pending days | It otherwise waits for an update of the derived rollups, which frees nothing |
@@ -99,7 +99,7 @@ The runs of a row were concurrent on four shared cores, so the last row wrote mo
 Past the margin, a floor still frees nothing if it lies within every segment, if series are kept, or if the rollups exceed those limits.
 
 One append to the write-ahead log has failed with `ENOSPC` in such a test. Appends reserve nothing, and fail only once the ballast is gone too. At that test's rate, that takes a few tenths of a second without a poll,
-which a descheduled thread can cause. This is an explanation by reading, and was not reproduced. Counting the bytes of batches since the last poll would bound it, but changes the write path, and is not built.
+which a descheduled thread can cause. This is an explanation by reading, and was not reproduced. Counting the bytes of batches since the last poll [now bounds it](#batches-reserve-their-space).
 
 ## A paused follower beside a dead one
 
@@ -108,3 +108,42 @@ So it first adds up the segments that it lacks, and uses the reserve only if all
 
 **What remains.** A larger lag still blocks the shard: a commit needs two copies of the log, and that disk cannot hold one.
 Whether a deletion of part of a segment fits depends on its remainder. The copies that a forced recovery quarantines reserve nothing.
+
+Two ways past a larger lag were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| The follower installs segments without their readings, as if damaged, and then votes and acknowledges | It would count as a copy of data that only the leader has. A move or an election could then give up the last intact one |
+| The leader rewrites its segments with the uncommitted deletion, and the follower's install of all of them commits it | It seems safe, but needs a second version of the shard on the leader and an atomic install of many files. A partial install would lose readings if the deletion never committed |
+
+## Batches reserve their space
+
+**Problem.** The margin was a guess of what arrives between two measurements. Eight batches of 12 MiB exceed it, and [the flush then never fitted](bugs/deletion-waits-behind-a-flush.md).
+
+**Rule.** An entry is appended or sent only where its space is known to exist.
+
+| Choice | Reason |
+|---|---|
+| A node subtracts twice the bytes of its log frames from the last measurement, until a measurement has seen both the frame and its memtable | The Host already counts those bytes under its mutex. A call of the allocator would cost a lock and a `statfs` |
+| Heartbeat responses carry a credit: that space, divided by the number of nodes that lead its shards | A leader's own check does not protect smaller followers. A share per shard would refuse a batch of 16 MiB with 4 GiB free at 120 shards |
+| A credit above 128 MiB is stated as none | The write path of a cluster with ample disks then does one division and a few comparisons per batch |
+| The leader withholds what a follower's credit does not cover | A follower that dropped such entries itself would block a deletion behind a batch that was accepted just before another program filled its disk |
+| A refused batch does not lower the node's level | One client that retries a large batch would otherwise stop all small ones |
+| A paused follower resumes after 300 ms without a commit only if no majority without it is receiving; otherwise after 20 times that | See below |
+
+The first version passed the scripts for a single node and the new tests, and still filled two of three disks in one of four runs on real processes. A trace of later runs showed that the leader resumed paused
+followers, both at once, whenever the commit of a large batch took over 300 ms. The tests had missed it, because their syncs take no time.
+
+**Result.** Three processes on ext4 loop disks, 6 shards, 8 clients that write incompressible batches until all get 503; then a read, a backup, a deletion of three quarters, and a write.
+
+| Disks, MiB | Batch, MiB | Least free MiB beside the ballast, before (one run) | After (two to four runs) |
+|---|---|---|---|
+| 512, 128, 128 | 12 | 2.6 on both small disks | 21.6 |
+| 128, 128, 128 | 12 before, 3 after | 2.6 on all | 15.7 |
+
+All of eight runs of the final rule ended `healthy`.
+
+**Cost.** Large batches stop earlier: disks of 128 MiB took 24 to 60 instead of 72 MiB in batches of 12 MiB.
+
+**What remains.** A follower without which a shard commits nothing still receives the entries that it lacks, whatever its credit. A node's own leaders take their share anew for each batch, so
+they and its peers together can exceed its space for one heartbeat, by two thirds on three nodes. The other half of the margin must cover that. A segment is assumed to be no larger than its memtable.

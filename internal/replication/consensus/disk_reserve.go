@@ -19,14 +19,21 @@ const (
 	DiskExhausted
 )
 
+// slowCommitFactor extends the pause of an exhausted follower while the others are only slow, as with a large batch.
+const slowCommitFactor = 20
+
 // NeedsDiskReserve reports whether this replica leads, and a new batch would depend on a voter whose disk is low.
 func (r *Replica) NeedsDiskReserve() bool {
+	return r.dependsOnLowDisk(r.config.DiskLevel, func(*progress) bool { return false })
+}
+
+func (r *Replica) dependsOnLowDisk(ownLevel DiskLevel, lacksCredit func(*progress) bool) bool {
 	if r.role != Leader {
 		return false
 	}
 	membership := r.Membership()
 	lowCount, usable := 0, append(make([]topology.ReplicaID, 0, 8), r.id)
-	switch r.config.DiskLevel {
+	switch ownLevel {
 	case DiskLow:
 		lowCount, usable = 1, usable[:0]
 	case DiskExhausted:
@@ -35,7 +42,7 @@ func (r *Replica) NeedsDiskReserve() bool {
 	for _, follower := range r.leadership.followers {
 		switch {
 		case !membership.IsVoter(follower.id) || !r.isActive(follower) || follower.isRecovering:
-		case follower.disk.level != DiskAmple:
+		case follower.disk.statedLevel != DiskAmple || lacksCredit(follower):
 			lowCount++
 		case follower.state < stateSealing && (!follower.declinesTransfer || follower.isOnlySlow):
 			usable = append(usable, follower.id)
@@ -46,7 +53,9 @@ func (r *Replica) NeedsDiskReserve() bool {
 
 // followerDisk is a leader's knowledge of one follower's disk.
 type followerDisk struct {
-	level DiskLevel
+	// level is statedLevel, or DiskExhausted while the credit is insufficient.
+	level, statedLevel DiskLevel
+	credit             followerCredit
 	// isPaused withholds batches, and the entries after them.
 	isPaused bool
 	// The leader has had uncommitted entries and this commit index since waitTick.
@@ -58,6 +67,10 @@ type followerDisk struct {
 // itself would block the elections and the deletion behind them. Of several such followers, the most advanced resumes first.
 func (r *Replica) recordDiskLevel(p *progress, level DiskLevel) {
 	disk := &p.disk
+	disk.statedLevel = level
+	if disk.credit.isInsufficient {
+		level = DiskExhausted
+	}
 	if disk.level != DiskExhausted || disk.commit != r.commit || r.commit == r.log.lastIndex() {
 		disk.commit, disk.waitTick = r.commit, r.now
 	}
@@ -69,17 +82,30 @@ func (r *Replica) recordDiskLevel(p *progress, level DiskLevel) {
 	if level == DiskExhausted && slices.ContainsFunc(r.leadership.followers, func(other *progress) bool { return other.match > p.match }) {
 		timeoutTicks *= 2
 	}
+	if level == DiskExhausted && r.expectsCommitWithout(p) {
+		timeoutTicks *= slowCommitFactor
+	}
 	disk.isPaused = level == DiskExhausted && (r.now-disk.waitTick < timeoutTicks || !r.Membership().IsVoter(p.id))
+}
+
+// expectsCommitWithout reports whether a majority without excluded works, and receives the first uncommitted entry.
+func (r *Replica) expectsCommitWithout(excluded *progress) bool {
+	return r.hasQuorumOfFollowers(r.Membership(), func(p *progress) bool {
+		isWorking := r.isActive(p) && !p.isRecovering && (!p.declinesTransfer || p.isOnlySlow)
+		return p != excluded && isWorking && p.state == stateStreaming && (!p.disk.isPaused || p.next > r.commit+1)
+	})
 }
 
 // isWithheld reports whether the entry at index must not be sent to p.
 func (r *Replica) isWithheld(p *progress, index topology.LogIndex) bool {
-	return p.disk.isPaused && r.config.IsBatch(&r.log.slice(index-1, index)[0])
+	isUncovered := p.disk.credit.totalBytes != UnlimitedCredit && p.disk.level != DiskExhausted && index > p.disk.credit.grantedIndex
+	return (p.disk.isPaused || isUncovered) && r.config.IsBatch(&r.log.slice(index-1, index)[0])
 }
 
 // findLastSendable returns the index before the first unsent entry that is withheld from p, or the last index.
 func (r *Replica) findLastSendable(p *progress) topology.LogIndex {
-	for index := p.next; p.disk.isPaused && index <= r.log.lastIndex(); index++ {
+	isLimited := p.disk.isPaused || p.disk.credit.totalBytes != UnlimitedCredit
+	for index := p.next; isLimited && index <= r.log.lastIndex(); index++ {
 		if r.isWithheld(p, index) {
 			return index - 1
 		}

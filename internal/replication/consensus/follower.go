@@ -55,7 +55,7 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 	switch m.Kind {
 	case MessageAppend:
 		// A new leader would accept and stream batches until its first heartbeat. This response confirms no read.
-		if r.config.DiskLevel != DiskAmple && m.Position.Term < r.hard.Term {
+		if m.Position.Term < r.hard.Term && (r.config.DiskLevel != DiskAmple || r.measureOwnCredit() != UnlimitedCredit) {
 			r.sendHeartbeatResponse(m, 0)
 		}
 		r.handleAppend(m)
@@ -77,7 +77,7 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 func (r *Replica) sendHeartbeatResponse(m *Message, readRound uint64) {
 	response := Message{
 		Kind: MessageHeartbeatResponse, To: m.From, Nonce: readRound, Epoch: m.Epoch,
-		Flag: r.recovery != nil, Commit: Position{Index: r.applied},
+		Flag: r.recovery != nil, Commit: Position{Index: r.applied, Term: topology.Term(r.measureOwnCredit())},
 	}
 	if r.config.DeclinesTransfers {
 		response.Position.Index = declinesAnyTransfer

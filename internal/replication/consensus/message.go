@@ -20,7 +20,8 @@ const (
 	// MessageHeartbeat carries Commit, Epoch, and the read round in Nonce.
 	MessageHeartbeat
 	// MessageHeartbeatResponse echoes Nonce and Epoch. Flag means recovering,
-	// and a Position.Index of 1 or 2 that the follower declines a leadership transfer. Position.Term is its DiskLevel.
+	// and a Position.Index of 1 or 2 that the follower declines a leadership transfer. Position.Term is its DiskLevel,
+	// and Commit.Term its credit.
 	MessageHeartbeatResponse
 	// MessageSegmentOffer asks the follower to fetch the segment that follows its
 	// applied index. Flag means that commits wait for this transfer, and Nonce is the index of the leader's Base.

@@ -101,6 +101,7 @@ func (r *Replica) SlowestMatch() topology.LogIndex {
 func (r *Replica) restartReplication(p *progress, state replicationState) {
 	r.leadership.lastEpoch++
 	p.state = state
+	p.disk.credit.grantedIndex = 0
 	p.epoch = r.leadership.lastEpoch
 	p.lastAdvance = r.now
 	p.currentSince = r.now
@@ -189,7 +190,10 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 	if m.Kind == MessageHeartbeatResponse {
 		p.readRound = max(p.readRound, m.Nonce)
 		// A lagging follower's rejection changes the epoch just before its first response to a new leader, who must not stream to a full disk.
-		r.recordDiskLevel(p, DiskLevel(min(m.Position.Term, topology.Term(DiskExhausted))))
+		if m.Epoch != 0 { // The response of HandleCongestion says nothing about the disk.
+			r.recordCredit(p, int64(m.Commit.Term))
+			r.recordDiskLevel(p, DiskLevel(min(m.Position.Term, topology.Term(DiskExhausted))))
+		}
 	}
 	if m.Epoch != p.epoch {
 		return

@@ -115,7 +115,10 @@ type Config struct {
 	IsOnlySlow bool
 	// DiskLevel tells leaders how much of its disk reserve this node has left.
 	DiskLevel DiskLevel
-	// IsBatch reports whether an entry holds readings. It is called only for a follower with DiskExhausted.
+	// MeasureDiskCredit, if set, returns the credit that this node states to leaders. DiskCredits has those of its followers.
+	MeasureDiskCredit func() int64
+	DiskCredits       DiskCredits
+	// IsBatch reports whether an entry holds readings. It is called only for a follower with DiskExhausted or a limited credit.
 	IsBatch func(*Entry) bool
 	// RestoredTerm is the term of the entries that a backup has supplied, or zero. No election takes place in it.
 	RestoredTerm topology.Term

@@ -13,7 +13,7 @@ import (
 )
 
 // Batches do not call the node's diskspace.Allocator, which would cost each a lock. The Host's driver measures instead,
-// more often as the spare bytes shrink, and Demand.MarginBytes covers the batches between two measurements.
+// more often as the spare bytes shrink, and diskAccount covers the batches between two measurements.
 const (
 	// Log entries, manifests and the segments of tombstones get HostOptions.ControlBytes, plus a share of it for each replica.
 	defaultControlBytes   = 1 << 20
@@ -29,8 +29,9 @@ const (
 	diskReserveRefusal = "the disks of a majority are nearly full, and their free space is reserved for deletions and retention"
 )
 
-// ComputeDiskDemand returns the free space that the node needs in order to free more.
+// ComputeDiskDemand returns the free space that the node needs in order to free more. It precedes each measurement for RecordSpareBytes.
 func (h *Host) ComputeDiskDemand() diskspace.Demand {
+	h.disk.demandBytes = h.disk.tickBytes
 	var storedBytes, largestBytes int64
 	isFlushBlocked := false
 	for _, g := range h.sortedGroups {
@@ -75,7 +76,8 @@ func (h *Host) RecordSpareBytes(spare diskspace.SpareBytes) {
 	h.maintenance.isDiskFull = h.maintenance.isDiskExhausted && spare[diskspace.Reclaim] <= controlBytes-controlBytes/2
 	wasExhausted := h.config.DiskLevel == consensus.DiskExhausted
 	h.maintenance.sealOnExhaustedDisk()
-	h.persistence.trimLog(spare[diskspace.Batch] < 0)
+	h.recordEntrySpace(spare[diskspace.Backlog])
+	h.persistence.trimLog(spare[diskspace.Batch] < 0 || !isWithinCredit(scarceCreditBytes, h.disk.computeCredit(0)))
 	switch {
 	case spare[diskspace.Batch] >= 0:
 		h.config.DiskLevel = consensus.DiskAmple

@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	ampleDisk     = diskspace.SpareBytes{}
-	lowDisk       = diskspace.SpareBytes{diskspace.Batch: -1}
+	ampleDisk     = diskspace.SpareBytes{diskspace.Backlog: 64 << 20}
+	lowDisk       = diskspace.SpareBytes{diskspace.Batch: -1, diskspace.Backlog: 1 << 20}
 	exhaustedDisk = diskspace.SpareBytes{diskspace.Batch: -2, diskspace.Backlog: -1}
 )
 

@@ -42,6 +42,8 @@ type group struct {
 	deletions     deletionQueue
 	// reservedSeriesCount is at least the number of series that the entries of waiters define.
 	reservedSeriesCount int
+	// creditRefusalExpiry is the tick until which the status shows that a batch has lacked disk space.
+	creditRefusalExpiry uint64
 	// seriesRefusalExpiry is the tick until which the status shows that new series were refused.
 	seriesRefusalExpiry uint64
 	expiredSeries       expiredSeries
@@ -189,7 +191,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 			g.sealMemtable()
 		} else if !store.IsWrite(command) {
 			g.isSealDue = true
-			g.seriesRefusalExpiry = 0
+			g.seriesRefusalExpiry, g.creditRefusalExpiry = 0, 0
 			g.invalidateExpiredCount()
 		}
 	case consensus.EntrySeal:

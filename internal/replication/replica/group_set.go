@@ -32,6 +32,7 @@ type groupSet struct {
 	outbox *frame.Outbox
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
 	unsentBytes, unsyncedBytes int
+	disk                       diskAccount
 }
 
 // queueAdvance queues g after an input that may have changed it.

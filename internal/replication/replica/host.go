@@ -126,6 +126,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	set.config.RestoredTerm = options.RestoredTerm
 	set.config.Format = options.Format
 	set.config.IsBatch = isBatchEntry
+	set.config.MeasureDiskCredit = set.measureDiskCredit
 	h := &Host{groupSet: set}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.initializeRouting()
@@ -149,6 +150,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	h.health = &leaderHealth{groupSet: set, maintenance: h.maintenance, latency: h.latency, lagTicks: map[topology.NodeID]uint64{}}
 	h.health.backlog = flushBacklog{groupSet: set, maintenance: h.maintenance, latency: h.latency}
 	h.leadership = &leadership{groupSet: set, persistence: h.persistence, health: h.health, slowLeaders: h.slowLeaders}
+	h.proposals.handOver = h.leadership.handOver
 	h.lifecycle = &lifecycle{groupSet: set, persistence: h.persistence, sender: h.sender, proposals: h.proposals}
 	h.placement = &placementReader{groupSet: set}
 	h.peerReads = &peerReader{groupSet: set, startRead: h.StartRead, excludedUntil: map[topology.NodeID]uint64{}}
@@ -184,6 +186,7 @@ func (h *Host) Tick() {
 	h.health.tick()
 	h.leadership.tick()
 	h.maintenance.tick()
+	h.tickDiskCredits()
 	h.seriesMemory.tick()
 	h.tickDigests()
 	h.receiver.tick()
@@ -278,7 +281,7 @@ func (h *Host) FindStatus(shard topology.ShardID) (Status, bool) {
 func (h *Host) describeGroup(g *group) Status {
 	status := g.status()
 	status.IsNearSeriesLimit = h.seriesMemory.isNearSeriesLimit(g)
-	status.IsAtDiskReserve = g.isAtDiskReserve()
+	status.IsAtDiskReserve = g.isAtDiskReserve() || g.isLeader() && h.now < g.creditRefusalExpiry
 	if running := g.transfer.download; running != nil {
 		status.DownloadedBytes = running.receivedBytes
 	}

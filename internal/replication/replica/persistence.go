@@ -142,6 +142,7 @@ func (p *persistence) startSync() {
 	}
 	p.syncQueue = p.syncQueue[:0]
 	p.unsyncedBytes = 0
+	p.disk.startedBytes += int64(len(p.frame))
 	p.isInFlight = true
 	p.startTick = p.now
 	p.startCount++
@@ -251,6 +252,7 @@ func (p *persistence) completeSync() {
 	p.messages = p.messages[:0]
 	p.isInFlight = false
 	p.syncCount++
+	p.disk.syncedBytes = p.disk.startedBytes
 	if cap(p.frame) > maxRetainedFrameBytes {
 		p.frame = nil
 	}

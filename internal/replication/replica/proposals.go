@@ -88,6 +88,8 @@ type proposalHandler struct {
 	deletions    *deletionResolver
 	// advanceGroup is Host.advanceGroup.
 	advanceGroup func(*group)
+	// handOver is leadership.handOver.
+	handOver func(*group) bool
 	// lookupCount is the number of running disk lookups.
 	lookupCount int
 }
@@ -321,6 +323,10 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 		h.answer(g, p, Rejected, fmt.Appendf(nil, "node %d: %s", h.options.Node, reason))
 		return
 	}
+	if refusal, hasSpace := h.checkDiskCredit(g, p); !hasSpace {
+		h.answer(g, p, refusal, fmt.Appendf(nil, "node %d: a batch of %d bytes does not fit: %s", h.options.Node, len(p.data), diskReserveRefusal))
+		return
+	}
 	// A flush soon frees memory. The sender keeps trying, so its admission window fills and it takes no more
 	// work; a refusal would waste the request's other parts. Backfill waits first.
 	m := h.maintenance
@@ -334,6 +340,7 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 	epoch, _ := store.ParseEpoch(p.data[RequestIDBytes:])
 	g.proposedDirectoryEpoch = max(g.proposedDirectoryEpoch, sharding.DirectoryEpochOf(epoch))
 	index := g.core.Propose(consensus.EntryCommand, p.data)
+	g.core.GrantCredits()
 	g.retention.extend(p.data[RequestIDBytes:], index)
 	h.seriesMemory.releaseCheck(g, header.Key)
 	h.seriesMemory.reservedBytes += p.reservedBytes
