@@ -17,6 +17,30 @@ A single node has no second clock, so an automatic step is also limited to 7 day
 shutdown of more than a week. The map holds the floors themselves and not only the periods, so a longer period cannot lower
 the floor that writes are checked against.
 
+## One clock
+
+A forced recovery leaves the metadata group one node, and the runbook then asks for `retention set --confirm`. With a clock 400 days ahead, that removed everything.
+
+| Option | Result |
+|---|---|
+| Wait for three replicas before that step of the runbook | Not built. The command would still destroy the data |
+| Refuse every change until a second clock answers | Not built. A survivor with a full disk could not shorten its period |
+| Refuse a confirmed step of over 7 days | Not built. A clock that is 6 days ahead would still cost 6 days |
+| Ask all nodes, and without a second answer follow the running time since clocks last agreed | Chosen. A change is refused only if no time is stored and no period was set |
+
+A survivor that stays alone expires late by the length of its shutdowns. A cluster of one node trusts its clock for its first period, and at a `--confirm` without a change: it has nothing else to compare with.
+
+## Shards with different floors
+
+A forced recovery can lose a floor that only some shards have logged, and a backup can span a rise.
+
+| Option | Result |
+|---|---|
+| Give all shards the greatest floors | The former restore. It removed 1,160 acknowledged readings, 8 of them written after the recovery |
+| Give the record the least floors | Not enough. It says that nothing has expired, PromQL does not round its windows, and a selector can be removed without `--confirm` |
+| Store the record's floors in the manifest | Not built. It does not help existing backups |
+| Log the least floors, and read and warn by the greatest | Chosen |
+
 ## Refusing the write
 
 The first plan was to check writes only on the receiving node, against the map's floor. That is wrong whenever the map

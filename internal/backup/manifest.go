@@ -169,6 +169,17 @@ func (m *Manifest) Floors() store.Floors {
 	return store.Floors(floors)
 }
 
+// FindLeastFloors returns the greatest floors that remove nothing from any shard.
+func (m *Manifest) FindLeastFloors() store.Floors {
+	floors := m.Floors()
+	for _, shard := range m.Shards {
+		if len(shard.Segments) > 0 {
+			floors = store.Floors{Readings: min(floors.Readings, shard.Floors.Readings), Rollups: min(floors.Rollups, shard.Floors.Rollups)}
+		}
+	}
+	return floors
+}
+
 // encode returns a line with the checksum, and then the JSON document. It sets m.Checksum.
 func (m *Manifest) encode() ([]byte, error) {
 	document, err := json.Marshal(m)

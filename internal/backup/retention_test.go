@@ -36,3 +36,13 @@ func TestRetentionChangeDuringTheFlushExpiresNoKeptReading(t *testing.T) {
 		}
 	}
 }
+
+func TestLeastFloorsRemoveNothingFromAnyShard(t *testing.T) {
+	buildShard := func(readings, rollups int64, segmentCount int) Shard {
+		return Shard{Floors: store.Floors{Readings: readings, Rollups: rollups}, Segments: make([]Segment, segmentCount)}
+	}
+	manifest := Manifest{Shards: []Shard{buildShard(9, 1, 1), buildShard(5, 3, 2), buildShard(math.MinInt64, math.MinInt64, 0)}}
+	if actual, expected := manifest.FindLeastFloors(), (store.Floors{Readings: 5, Rollups: 1}); actual != expected {
+		t.Errorf("the least floors are %+v, expected %+v", actual, expected)
+	}
+}

@@ -145,7 +145,7 @@ func (n *Node) completeOrigin(origin membership.Origin) error {
 	if err != nil {
 		return fmt.Errorf("backup %s: %w", restore.Manifest.Name, err)
 	}
-	origin.Records[retention.RecordKey] = retention.EncodeRestoredSettings(restore.Manifest.Floors(), directions, kept)
+	origin.Records[retention.RecordKey] = retention.EncodeRestoredSettings(restore.Manifest.FindLeastFloors(), restore.Manifest.Floors(), directions, kept)
 	if restore.Tiering.URL != "" {
 		if err := tiering.AddSettings(origin.Records, restore.Tiering); err != nil {
 			return err

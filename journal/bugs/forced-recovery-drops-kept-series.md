@@ -7,8 +7,24 @@
 **Cause.** A change was compared only with the record, and the confirmation deliberately overwrote the shards' selectors with the record's.
 
 **Fix.** They converge the other way: after a forced recovery, each leader gives the record its shards' selectors if those have a later version. A removal then shows them, and needs `--confirm`.
-Until retention is confirmed once, every `--keep` needs `--confirm`, because a shard may not have had a leader yet.
+At first, until retention was confirmed once, every `--keep` needed `--confirm`, because a shard may not have had a leader yet.
 
 **Cost.** In a cluster whose metadata group has had a forced recovery, one snapshot per led shard and second.
 
 **Test.** `TestForcedRecoveryDropsNoSelectorOfTheShards`.
+
+## Two holes in that fix
+
+**Found by** an independent model's test of the runbooks on real processes, with shards that return only after the recovery.
+
+- Any earlier `retention set` ended the guard, although no shard had been seen: an unconfirmed `--keep c` then cost 8 of 16 turbines their kept readings.
+- A version was the receiving node's clock. A lost selector from a clock 2 hours ahead was adopted over a later, confirmed one.
+
+**Fix.** The metadata group's epoch is the high part of a version, so a declaration after a recovery supersedes all before it, whatever the clocks showed. The guard lasts until the record has a version of the present epoch:
+the first `--keep` after a recovery needs `--confirm`. A restored cluster's epochs start at 0 again, so its record holds the backup's as an offset.
+
+**Rejected.** Ending the guard once every shard has had a leader: that needs a report from each shard, and saves one `--confirm`. Versions from the cluster's time: a sole survivor's clock is that time.
+
+**What remains.** A node of 0.6.0 that receives the `--keep` applies its own rules. A confirmed `--keep` replaces selectors that no output has named, if their shards have no leader; the preview warns of that.
+
+**Tests.** `TestFirstKeepAfterAForcedRecoveryNeedsConfirmation` and `TestSelectorAfterAForcedRecoverySupersedesOneFromAClockThatWasAhead`.

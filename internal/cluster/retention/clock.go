@@ -3,32 +3,119 @@ package retention
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/clock"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 )
 
-// maxClockSkew is the greatest difference between clocks that agree.
-const maxClockSkew = time.Hour
+const (
+	// maxClockSkew is the greatest difference between clocks that agree.
+	maxClockSkew = time.Hour
+	// recordInterval is the time between two calls of recordAgreedTime, and recordRetryInterval that after one without a result.
+	recordInterval      = 10 * time.Minute
+	recordRetryInterval = 10 * time.Second
+)
 
-// readAgreedTime returns the earliest clock of a majority of nodes whose clocks agree. No minority can move it
-// beyond a correct clock, or hold it back by more than maxClockSkew.
-func readAgreedTime(ctx context.Context, nodes []topology.NodeID, readClock clock.Reader) (time.Time, error) {
-	clocks := readClock.ReadAll(ctx, nodes)
+// clockSource says which clocks have given a clusterTime.
+type clockSource int
+
+const (
+	severalClocks clockSource = iota
+	singleNode                // The cluster has one node.
+	isolatedNode              // The metadata group has one node, as after a forced recovery, and no second node of the cluster answers.
+)
+
+// clusterTime is the time by which data may be removed.
+type clusterTime struct {
+	now    time.Time
+	source clockSource
+	// isTrusted means that now needs no comparison with the measured running time.
+	isTrusted bool
+	// delay is a delayError if now is the measured running time, because the clock is ahead of that.
+	delay error
+}
+
+// readAgreedTime returns the earliest clock of a majority of the metadata group's nodes whose clocks agree. No minority can move it
+// beyond a correct clock, or hold it back by more than maxClockSkew. If that group has one node, all nodes that answer take its place.
+func (s *Service) readAgreedTime(ctx context.Context) (clusterTime, error) {
+	clusterMap := s.config.Cluster.Map()
+	nodes, source := clusterMap.ShardNodes(topology.MetadataShard), severalClocks
+	hasOneVoter := len(nodes) == 1
+	if hasOneVoter {
+		for _, node := range clusterMap.Nodes {
+			if node.ID != nodes[0] {
+				nodes = append(nodes, node.ID)
+			}
+		}
+	}
+	clocks, clockCount := s.config.ReadClock.ReadAll(ctx, nodes), len(nodes)
+	if hasOneVoter {
+		clockCount = max(len(clocks), 1)
+	}
+	if len(nodes) == 1 {
+		source = singleNode
+	} else if clockCount == 1 {
+		source = isolatedNode
+	}
 	for index := range clocks {
 		clocks[index] = clocks[index].Truncate(time.Second)
 	}
-	majority := len(nodes)/2 + 1
+	majority := clockCount/2 + 1
 	for first := len(clocks) - majority; first >= 0; first-- {
 		if clocks[first+majority-1].Sub(clocks[first]) <= maxClockSkew {
-			return clocks[first], nil
+			return clusterTime{now: clocks[first], source: source, isTrusted: source == severalClocks}, nil
 		}
 	}
 	err := fmt.Errorf("retention needs %d of the metadata group's %d clocks to agree within %v, but the reachable ones show %v",
-		majority, len(nodes), maxClockSkew, clocks)
-	if len(clocks) < len(nodes) {
+		majority, clockCount, maxClockSkew, clocks)
+	if len(clocks) < clockCount {
 		err = missingClockError{err}
 	}
-	return time.Time{}, err
+	return clusterTime{}, err
+}
+
+// readRemovalTime bounds a single clock by the measured running time. With trustsSingleNode, it does not bound that of a singleNode.
+// An isolatedNode is never trusted, because no command shows that the operator has checked its clock. current is the committed record.
+func (s *Service) readRemovalTime(ctx context.Context, current settings, trustsSingleNode bool) (clusterTime, error) {
+	agreed, err := s.readAgreedTime(ctx)
+	agreed.isTrusted = agreed.isTrusted || agreed.source == singleNode && trustsSingleNode
+	if err != nil || agreed.isTrusted {
+		return agreed, err
+	}
+	measured, err := s.clock.measureTime(current.findLastAdvanceTime(agreed.now))
+	if err != nil {
+		return clusterTime{}, err
+	}
+	if lead := agreed.now.Sub(measured); lead > maxClockSkew {
+		agreed.now, agreed.delay = measured, delayError{lead, agreed.source}
+	}
+	return agreed, nil
+}
+
+// runTimeRecording calls recordAgreedTime until ctx ends, also without retention, which may be set only after a forced recovery.
+func (s *Service) runTimeRecording(ctx context.Context) {
+	for interval := logInterval; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		if interval = recordRetryInterval; s.recordAgreedTime(ctx) {
+			interval = recordInterval
+		}
+	}
+}
+
+// recordAgreedTime gives a node of the metadata group the time from which it measures if it becomes the only one.
+func (s *Service) recordAgreedTime(ctx context.Context) (isRecorded bool) {
+	if !slices.ContainsFunc(s.config.Engine.Status(), func(status replica.Status) bool { return status.Shard == topology.MetadataShard }) {
+		return false
+	}
+	agreed, _ := s.readAgreedTime(ctx) // advanceFloors reports the error.
+	if agreed.isTrusted {
+		s.logClockError(s.clock.trust(agreed.now))
+	}
+	return agreed.isTrusted
 }

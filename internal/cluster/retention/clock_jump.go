@@ -2,6 +2,7 @@ package retention
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -10,12 +11,14 @@ import (
 )
 
 // clockWatch bounds the only clock of a cluster by the running time that the node has measured since an operator last
-// confirmed that clock. It stores its reading in a file, so a restart cannot hide a jump. It is safe for concurrent use.
+// confirmed that clock, or several clocks agreed. It stores its reading in a file, so a restart cannot hide a jump.
+// It is safe for concurrent use.
 type clockWatch struct {
 	config *Config
 
-	mutex   sync.Mutex
-	trusted clockReading // Zero until the first use.
+	mutex     sync.Mutex
+	trusted   clockReading // Zero until the first use.
+	isUnsaved bool         // measureTime has advanced trusted since the last write.
 }
 
 // clockReading states that the true time was at least Time when the machine had the given uptime.
@@ -37,7 +40,7 @@ func (w *clockWatch) trust(wall time.Time) error {
 	return w.writeFile()
 }
 
-// measureTime returns a lower bound of the true time. Without a stored reading, it starts from initial.
+// measureTime returns a lower bound of the true time. Without a stored reading, it starts from initial, and fails if that is zero.
 func (w *clockWatch) measureTime(initial time.Time) (time.Time, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -51,11 +54,14 @@ func (w *clockWatch) measureTime(initial time.Time) (time.Time, error) {
 			w.trusted = clockReading{Time: initial}
 		}
 	}
+	if w.trusted.Time.IsZero() {
+		return time.Time{}, errors.New("only one node's clock answers, and no earlier time is stored to compare it with; start a second node")
+	}
 	// A container can get a new boot ID while the uptime continues, so the uptime of another boot does not count.
 	if w.trusted.BootID == bootID {
 		w.trusted.Time = w.trusted.Time.Add(uptime - w.trusted.Uptime)
 	}
-	w.trusted.BootID, w.trusted.Uptime = bootID, uptime
+	w.trusted.BootID, w.trusted.Uptime, w.isUnsaved = bootID, uptime, true
 	return w.trusted.Time, nil
 }
 
@@ -63,7 +69,7 @@ func (w *clockWatch) measureTime(initial time.Time) (time.Time, error) {
 func (w *clockWatch) saveReading() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.trusted.Time.IsZero() {
+	if !w.isUnsaved {
 		return nil
 	}
 	return w.writeFile()
@@ -75,5 +81,7 @@ func (w *clockWatch) writeFile() error {
 	if err != nil {
 		return err
 	}
-	return vfs.WriteFileAtomically(w.config.FS, w.config.ClockPath, encoded)
+	err = vfs.WriteFileAtomically(w.config.FS, w.config.ClockPath, encoded)
+	w.isUnsaved = err != nil
+	return err
 }

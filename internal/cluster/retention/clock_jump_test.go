@@ -53,7 +53,7 @@ func TestClockJumpOfASingleNodePausesRetention(t *testing.T) {
 			if err := c.requireFloor(t, test.offsetDays); (err != nil) != isPaused {
 				t.Fatalf("error %v, expected a pause: %t", err, isPaused)
 			}
-			c.setPeriod(t, 10) // The operator confirms the clock.
+			c.update(t, Change{}, true) // The operator confirms the clock.
 			c.advanceTime(day)
 			if err := c.requireFloor(t, int(c.clocks[0].Sub(noon.Truncate(day))/day)-10); err != nil {
 				t.Fatal(err)
@@ -119,5 +119,17 @@ func TestLeaderWithOutdatedMapKeepsNewerDirections(t *testing.T) {
 	defer snapshot.Release()
 	if err != nil || snapshot.Directions() != expected {
 		t.Fatalf("the shard has the directions %s with error %v, expected %s", snapshot.Directions(), err, expected)
+	}
+}
+
+func TestConfirmedChangeDoesNotConfirmTheClockOfASingleNode(t *testing.T) {
+	for name, change := range map[string]Change{"a period": {Readings: new(Period(10 * day))}, "a selector": {Keep: &[]string{"alarm"}}} {
+		c := newTestCluster(t, 1)
+		c.setPeriod(t, 10)
+		c.clocks[0] = noon.Add(400 * day)
+		if status := c.update(t, change, true); !status.Applied || status.Warning == "" {
+			t.Errorf("%s: the status is %+v, expected an applied change with a warning", name, status)
+		}
+		_ = c.requireFloor(t, -10)
 	}
 }

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 )
 
 // The survivor of the metadata group may have missed a longer period.
@@ -75,11 +78,149 @@ func TestForcedRecoveryDropsNoSelectorOfTheShards(t *testing.T) {
 		requireSelectors("an unconfirmed change")
 		update(Change{}, true)
 		requireSelectors("the confirmation of the periods")
-		if err := c.service.adoptLoggedKeep(t.Context()); err != nil {
+		if err := c.service.adoptLoggedSettings(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		if removed := update(Change{Keep: &[]string{"alarm"}}, false).RemovedKeep; !slices.Equal(removed, []string{"event"}) {
 			t.Errorf("the preview removes %v, expected [event]", removed)
+		}
+	}
+}
+
+// recoverByForce starts the metadata group's next epoch from record.
+func (c *testCluster) recoverByForce(record string) {
+	c.clusterMap.Version, c.clusterMap.Records[RecordKey] = uint64(c.clusterMap.Epoch()+1)<<32, record
+	c.observe(c.Map())
+}
+
+// isolateFirstNode leaves it as the only node of the metadata group, and the only one that answers.
+func (c *testCluster) isolateFirstNode(clock time.Time) {
+	c.recoverByForce(c.clusterMap.Records[RecordKey])
+	c.clusterMap.Groups[1].Replicas = c.clusterMap.Groups[1].Replicas[:1]
+	c.clocks = []time.Time{clock, {}, {}}
+}
+
+func (c *testCluster) requireSelectors(t *testing.T, expected ...string) {
+	t.Helper()
+	if err := c.service.adoptLoggedSettings(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.service.logFloors(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	snapshot := c.shard.Snapshot()
+	defer snapshot.Release()
+	if logged, recorded := snapshot.KeepDeclaration().Selectors, c.service.Describe(t.Context()).Keep; !slices.Equal(logged, expected) || !slices.Equal(recorded, expected) {
+		t.Fatalf("the shard has the selectors %v and the record %v, expected %v", logged, recorded, expected)
+	}
+}
+
+func TestWrongClockOfTheOnlyVoterRaisesNoFloor(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.setPeriod(t, 30)
+	c.isolateFirstNode(noon.Add(400 * day))
+	for range 2 {
+		if warning := c.update(t, Change{}, true).Warning; !strings.Contains(warning, "second node") {
+			t.Errorf("the warning is %q, expected the advice to start a second node", warning)
+		}
+		_ = c.requireFloor(t, -30)
+	}
+	if err := c.service.ConfirmClock(t.Context(), c.clocks[0]); err == nil {
+		t.Error("the clock was confirmed for a deletion, expected an error")
+	}
+	c.setPeriod(t, 20) // A shorter period still frees the disk.
+	_ = c.requireFloor(t, -20)
+
+	c.clocks[1] = noon
+	if _, err := c.service.Update(t.Context(), Change{}, true); err == nil {
+		t.Error("two clocks that differ were accepted, expected an error")
+	}
+	c.clocks[1], c.clocks[2] = noon.Add(3*day), noon.Add(3*day)
+	if err := c.requireFloor(t, -17); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFirstPeriodOfTheOnlyVoterNeedsARecordedTime(t *testing.T) {
+	for _, isRecorded := range []bool{false, true} {
+		c := newTestCluster(t, 3)
+		if isRecorded {
+			c.service.recordAgreedTime(t.Context())
+		}
+		c.isolateFirstNode(noon.Add(400 * day))
+		c.restartProcess()
+		c.service.recordAgreedTime(t.Context())
+		c.uptime += day
+		if _, err := c.service.Update(t.Context(), Change{Readings: new(Period(30 * day))}, true); (err == nil) != isRecorded {
+			t.Fatalf("error %v, expected a success: %t", err, isRecorded)
+		}
+		if isRecorded {
+			_ = c.requireFloor(t, -29)
+		}
+	}
+}
+
+func TestFirstKeepAfterAForcedRecoveryNeedsConfirmation(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		c := newTestCluster(t, 3)
+		c.update(t, Change{Keep: &[]string{"lost"}}, true)
+		c.recoverByForce("")
+		c.update(t, Change{Readings: new(Forever)}, isConfirmed)
+		if c.update(t, Change{Keep: &[]string{"other"}}, false).Applied {
+			t.Fatal("the selector was applied, expected a preview")
+		}
+		c.requireSelectors(t, "lost")
+		c.update(t, Change{Keep: &[]string{"lost", "other"}}, true)
+		c.update(t, Change{Keep: &[]string{"lost", "other", "third"}}, false)
+		c.requireSelectors(t, "lost", "other", "third")
+	}
+}
+
+func TestSelectorAfterAForcedRecoverySupersedesOneFromAClockThatWasAhead(t *testing.T) {
+	for _, restoredVersion := range []uint64{0, 5 << keepEpochShift} {
+		c := newTestCluster(t, 3)
+		record := EncodeRestoredSettings(defaultSettings.Floors, defaultSettings.Floors, "", keep.Declaration{Version: restoredVersion})
+		earlier, err := decodeSettings(record)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			lost := earlier.replaceKeep([]string{"lost"}, c.clusterMap.Epoch(), time.Now().AddDate(10, 0, 0))
+			if err := c.service.writeSettings([]topology.ShardID{0}, lost); err != nil {
+				t.Fatal(err)
+			}
+			c.recoverByForce(record)
+			c.update(t, Change{Keep: &[]string{"later"}}, true)
+			c.requireSelectors(t, "later")
+		}
+	}
+}
+
+func TestFloorsOfSomeShardsAreReportedAndNotLogged(t *testing.T) {
+	recovered := newTestCluster(t, 3)
+	recovered.setPeriod(t, 2)
+	greatest, _ := recovered.service.LoadSettings()
+	recovered.recoverByForce("")
+	if err := recovered.service.adoptLoggedSettings(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	restoredRecord := EncodeRestoredSettings(defaultSettings.Floors, greatest, "", keep.Declaration{})
+	for name, record := range map[string]string{"recovered": recovered.clusterMap.Records[RecordKey], "restored": restoredRecord} {
+		c := newTestCluster(t, 3) // Its shard has no floor.
+		c.clusterMap.Records[RecordKey] = record
+		c.observe(c.Map())
+		if err := c.service.logFloors(t.Context()); err != nil || c.lastIndex != 0 || c.service.WriteFloor() != defaultSettings.Floors.Readings {
+			t.Errorf("%s: %d commands were logged with error %v, and writes have the floor %d; expected none", name, c.lastIndex, err, c.service.WriteFloor())
+		}
+		if warning := c.service.Describe(t.Context()).Warning; !strings.Contains(warning, "readings before 2030-06-13") || c.service.ReadingsFloor() != greatest.Readings {
+			t.Errorf("%s: the warning is %q and reads have the floor %d, expected the floor %d in both", name, warning, c.service.ReadingsFloor(), greatest.Readings)
+		}
+		c.update(t, Change{Keep: &[]string{"alarm"}}, true)
+		if c.update(t, Change{Keep: &[]string{}}, false).Applied {
+			t.Errorf("%s: a selector was removed, expected a preview", name)
+		}
+		if warning := c.setPeriod(t, 2).Warning; warning != "" {
+			t.Errorf("%s: the warning is %q after the floors have become equal, expected none", name, warning)
 		}
 	}
 }

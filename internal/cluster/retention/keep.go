@@ -18,6 +18,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
+	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 )
 
@@ -26,6 +27,8 @@ const (
 	previewTimeout = 5 * time.Second
 	// examinationInterval is the time between checks whether a led shard has a keep.Examination, for which old writes wait.
 	examinationInterval = time.Second
+	// keepEpochShift is the number of low bits of a declaration's version that hold Unix milliseconds.
+	keepEpochShift = 44
 )
 
 // selectorList is a JSON list of selectors, or empty. Unlike a slice, it is comparable.
@@ -48,20 +51,31 @@ func (s settings) buildKeepDeclaration() keep.Declaration {
 	return keep.Declaration{Version: s.KeepVersion, Selectors: s.Keep.listSelectors()}
 }
 
-// replaceKeep returns the settings with a declaration that supersedes all earlier ones. Its version follows the clock,
-// because a forced recovery can restore a record whose version the shards have passed.
-func (s settings) replaceKeep(selectors []string, now time.Time) settings {
-	s.Keep, s.KeepVersion = newSelectorList(selectors), max(s.KeepVersion+1, uint64(max(now.UnixMilli(), 0)))
+// computeFirstKeepVersion returns the least version of a declaration in the metadata group's epoch.
+func (s settings) computeFirstKeepVersion(epoch uint32) uint64 {
+	return (s.KeepEpochOffset + uint64(epoch)) << keepEpochShift
+}
+
+// mayLackKeep reports whether a shard may have a declaration that a forced recovery has lost, and that none of the record supersedes.
+func (s settings) mayLackKeep(epoch uint32) bool {
+	return s.KeepVersion < s.computeFirstKeepVersion(epoch)
+}
+
+// replaceKeep returns the settings with a declaration that supersedes all earlier ones. Its version starts with epoch, because a forced
+// recovery can restore a record whose version the shards have passed. The rest follows now, for a record that old disks have restored.
+func (s settings) replaceKeep(selectors []string, epoch uint32, now time.Time) settings {
+	s.Keep, s.KeepVersion = newSelectorList(selectors), max(s.KeepVersion+1, s.computeFirstKeepVersion(epoch)+uint64(max(now.UnixMilli(), 0)))
 	return s
 }
 
-// adoptLoggedKeep gives the record the newest selectors of the led shards, if a forced recovery of the metadata group has lost them.
-// Shards log only committed declarations, so the one with the greatest version is the operator's last word.
-func (s *Service) adoptLoggedKeep(ctx context.Context) error {
+// adoptLoggedSettings gives the record the newest selectors and the greatest floors of the led shards, if a forced recovery of the metadata
+// group has lost them. Shards log only committed declarations, so the one with the greatest version is the operator's last word.
+func (s *Service) adoptLoggedSettings(ctx context.Context) error {
 	if s.config.Cluster.Map().Epoch() == 0 {
 		return nil
 	}
 	var newest keep.Declaration
+	greatest := segment.NoFloors
 	shards, _ := s.listLedShards()
 	for _, result := range s.config.Engine.Read(ctx, shards, false) {
 		if result.Err != nil {
@@ -70,17 +84,22 @@ func (s *Service) adoptLoggedKeep(ctx context.Context) error {
 		if logged := result.Snapshot.KeepDeclaration(); logged.Version > newest.Version {
 			newest = logged
 		}
+		if s.config.Format.Allows(topology.Format7) {
+			greatest = greatest.Raise(segment.Floors(result.Snapshot.LoggedFloors()))
+		}
 		result.Snapshot.Release()
 	}
-	if newest.Version <= s.current.Load().KeepVersion {
-		return nil
-	}
-	return s.config.Cluster.UpdateRecord(ctx, RecordKey, editRecord(func(previous settings) (settings, error) {
+	adopt := func(previous settings) (settings, error) {
 		if newest.Version > previous.KeepVersion {
 			previous.Keep, previous.KeepVersion = newSelectorList(newest.Selectors), newest.Version
 		}
-		return previous, nil
-	}))
+		return previous.addShardFloors(store.Floors(greatest)), nil
+	}
+	current := *s.current.Load()
+	if next, _ := adopt(current); next == current {
+		return nil
+	}
+	return s.config.Cluster.UpdateRecord(ctx, RecordKey, editRecord(adopt))
 }
 
 // listRemovedKeep returns the selectors of s that next lacks.
@@ -121,7 +140,7 @@ func (s *Service) AddKindsWithoutRollups(ctx context.Context, preview Status) St
 	}
 	var err error
 	if preview.WithoutRollups, err = s.listKindsWithoutRollups(ctx, preview); err != nil {
-		preview.Warning = "the list of series without rollups is incomplete: " + err.Error()
+		preview.addWarning("the list of series without rollups is incomplete: " + err.Error())
 	}
 	return preview
 }

@@ -12,12 +12,19 @@ import (
 // maxNoticeDelay is the longest delay that leaves a single node healthy. An upgrade alone causes up to a day.
 const maxNoticeDelay = day + maxClockSkew
 
-// delayError means that the floors of a single node follow its measured running time.
-type delayError struct{ lead time.Duration }
+// delayError means that the floors follow the measured running time of a single clock.
+type delayError struct {
+	lead   time.Duration
+	source clockSource
+}
 
 func (e delayError) Error() string {
+	advice := resumeAdvice + " without other flags"
+	if e.source == isolatedNode {
+		advice = "check the clock, and start a second node to compare it with"
+	}
 	return fmt.Sprintf("retention is delayed: the clock is %v ahead of the measured running time, after a jump, a reboot or an upgrade; %s",
-		e.lead.Round(time.Minute), resumeAdvice)
+		e.lead.Round(time.Minute), advice)
 }
 
 // missingClockError means that no majority of clocks agrees, and some node has not answered.

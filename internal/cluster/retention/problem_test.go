@@ -40,7 +40,7 @@ func TestProblemLastsUntilTheClocksAreConfirmed(t *testing.T) {
 				c.clocks = test.clocks
 				requireSeverity(test.expected)
 				c.clocks = slices.Repeat(c.clocks[:1], len(c.clocks))
-				c.setPeriod(t, 10)
+				c.update(t, Change{}, true)
 				requireSeverity("")
 			})
 		})

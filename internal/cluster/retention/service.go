@@ -91,23 +91,23 @@ func NewService(config Config) *Service {
 }
 
 // ReadingsFloor returns the oldest timestamp that every series retains. It does not depend on this node's clock.
-func (s *Service) ReadingsFloor() int64 { return s.current.Load().Floors.Readings }
+func (s *Service) ReadingsFloor() int64 { return s.current.Load().findGreatestFloors().Readings }
 
-// LoadSettings returns the floors and the declared directions in this node's cluster map.
+// LoadSettings returns the greatest floors and the declared directions in this node's cluster map.
 func (s *Service) LoadSettings() (store.Floors, store.Directions) {
 	current := s.current.Load()
-	return current.Floors, current.Directions
+	return current.findGreatestFloors(), current.Directions
 }
 
 // ReadingsPeriod returns how long readings are kept, or 0 for forever.
 func (s *Service) ReadingsPeriod() time.Duration { return time.Duration(s.current.Load().Readings) }
 
-// Describe returns the settings, with a warning if the floors cannot rise.
+// Describe returns the settings, with a warning if the floors cannot rise, or differ between shards.
 func (s *Service) Describe(ctx context.Context) Status {
 	current := *s.current.Load()
 	status := current.describe()
 	if _, err := s.planAdvance(ctx, current); err != nil {
-		status.Warning = err.Error()
+		status.addWarning(err.Error())
 	}
 	return status
 }
@@ -124,7 +124,7 @@ type Change struct {
 // Update applies change. Unless isConfirmed, it only describes a change that raises a floor or removes a selector of kept series.
 func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (Status, error) {
 	var next settings
-	var now time.Time
+	var due clusterTime
 	var removedKeep []string
 	var mayRemoveLostKeep bool
 	if change.Keep != nil && !s.config.Format.Allows(topology.Format6) {
@@ -133,53 +133,63 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	err := s.config.Cluster.ChangeRecord(ctx, "the retention settings", RecordKey, editRecord(func(previous settings) (settings, error) {
 		next = previous
 		next.Readings, next.Rollups = *cmp.Or(change.Readings, &previous.Readings), *cmp.Or(change.Rollups, &previous.Rollups)
+		epoch := s.config.Cluster.Map().Epoch()
 		if isConfirmed || previous.Readings == Forever {
-			next.Epoch = s.config.Cluster.Map().Epoch()
+			next.Epoch = epoch
 		}
 		if change.Directions != nil {
 			next.Directions = *change.Directions
 			next.HasDirections = true
 		}
 		if change.Keep != nil {
-			next = next.replaceKeep(*change.Keep, time.Now())
+			next = next.replaceKeep(*change.Keep, epoch, time.Now())
 		}
 		removedKeep = previous.listRemovedKeep(next)
 		if next.Rollups != Forever && (next.Readings == Forever || next.Readings > next.Rollups) {
 			return next, &rpc.RefusalError{Message: fmt.Sprintf(
 				"rollups would be kept for %v and readings for %v; rollups must be kept at least as long", next.Rollups, next.Readings)}
 		}
-		var err error
-		next, now, err = s.computeDueFloors(ctx, next)
-		removesData := next.Floors != previous.Floors || len(removedKeep) > 0 && next.Floors != defaultSettings.Floors
-		// After a forced recovery, a shard may have floors that the record lacks, and selectors that adoptLoggedKeep has not seen yet.
-		epoch := s.config.Cluster.Map().Epoch()
-		mayRemoveLostKeep = change.Keep != nil && previous.Epoch != epoch
-		removesData = removesData || mayRemoveLostKeep || len(removedKeep) > 0 && epoch > 0
-		if err == nil && removesData && !isConfirmed {
-			err = errNotConfirmed
+		if due = (clusterTime{}); next.Readings != Forever {
+			// The confirmation of a change, or of the periods after a forced recovery, says nothing about the clock.
+			confirmsClock := change == Change{} && previous.checkEpoch(epoch) == nil
+			var err error
+			if due, err = s.readRemovalTime(ctx, previous, confirmsClock || previous.Readings == Forever); err != nil {
+				return next, err
+			}
+			next = next.raiseFloors(due.now)
 		}
-		return next, err
+		removesData := next.Floors != previous.Floors || len(removedKeep) > 0 && next.findGreatestFloors() != defaultSettings.Floors
+		// After a forced recovery, a shard may have floors and selectors that adoptLoggedSettings has not seen yet.
+		mayRemoveLostKeep = change.Keep != nil && previous.mayLackKeep(epoch)
+		removesData = removesData || mayRemoveLostKeep || len(removedKeep) > 0 && epoch > 0
+		if removesData && !isConfirmed {
+			return next, errNotConfirmed
+		}
+		return next, nil
 	}))
 	if err == nil { // Another copy of the request may have committed instead, and a later change after it.
 		next = *s.current.Load()
 	}
-	if err == nil && isConfirmed && !now.IsZero() {
-		s.logClockError(s.clock.trust(now))
+	if err == nil && isConfirmed && due.isTrusted {
+		s.logClockError(s.clock.trust(due.now))
 	}
 	status := next.describe()
+	if due.delay != nil {
+		status.addWarning(due.delay.Error())
+	}
 	if errors.Is(err, errNotConfirmed) {
 		status.Applied, status.RemovedKeep = false, removedKeep
 		if mayRemoveLostKeep {
-			status.Warning = "after the forced recovery, a shard without a leader may have further selectors, which this change would remove too"
+			status.addWarning("after the forced recovery, a shard without a leader may have further selectors, which this change would remove too")
 		}
 		return status, nil
 	} else if err != nil || next.Floors == defaultSettings.Floors && !next.HasDirections && next.KeepVersion == 0 {
 		return status, err
 	}
 	if err := s.writeSettings(sharding.ListShards(s.config.Cluster.Map().ShardCount), next); err != nil {
-		status.Warning = fmt.Sprintf("%v; they apply the settings once they have a leader", err)
+		status.addWarning(fmt.Sprintf("%v; they apply the settings once they have a leader", err))
 	} else if err := next.checkEpoch(s.config.Cluster.Map().Epoch()); err != nil {
-		status.Warning = err.Error()
+		status.addWarning(err.Error())
 	}
 	return status, nil
 }
@@ -195,43 +205,23 @@ func editRecord(change func(previous settings) (settings, error)) func(string) (
 	}
 }
 
-// computeDueFloors also returns the agreed time, or zero if it has read no clock.
-func (s *Service) computeDueFloors(ctx context.Context, current settings) (settings, time.Time, error) {
-	if current.Readings == Forever {
-		return current, time.Time{}, nil
-	}
-	now, err := readAgreedTime(ctx, s.config.Cluster.Map().ShardNodes(topology.MetadataShard), s.config.ReadClock)
-	if err != nil {
-		return current, now, err
-	}
-	return current.raiseFloors(now), now, nil
-}
-
 // planAdvance returns the settings with the floors that may rise without a confirmation, and a warning if those are not the due ones.
 func (s *Service) planAdvance(ctx context.Context, current settings) (_ settings, warning error) {
-	next, now, err := s.computeDueFloors(ctx, current)
-	if err != nil || now.IsZero() {
+	if current.Readings == Forever {
+		return current, nil
+	}
+	due, err := s.readRemovalTime(ctx, current, false)
+	if err = cmp.Or(err, current.checkEpoch(s.config.Cluster.Map().Epoch())); err != nil {
 		return current, err
 	}
-	if err := current.checkEpoch(s.config.Cluster.Map().Epoch()); err != nil {
-		return current, err
-	}
-	maxAdvance := maxAutomaticAdvance
-	if len(s.config.Cluster.Map().ShardNodes(topology.MetadataShard)) == 1 {
+	next, maxAdvance := current.raiseFloors(due.now), maxAutomaticAdvance
+	if due.source != severalClocks {
 		maxAdvance = maxSingleClockAdvance
-		measured, err := s.clock.measureTime(current.findLastAdvanceTime(now))
-		if err != nil {
-			return current, err
-		}
-		if lead := now.Sub(measured); lead > maxClockSkew {
-			next = current.raiseFloors(measured)
-			warning = delayError{lead}
-		}
 	}
 	if err := current.checkAutomaticAdvance(next, maxAdvance); err != nil {
 		return current, err
 	}
-	return next, warning
+	return next, due.delay
 }
 
 // logClockError does not fail its caller, because retention must also free a full disk.
@@ -247,7 +237,8 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.runPeriodically(ctx, advanceInterval, s.advanceFloors) })
 	loops.Go(func() { s.runPeriodically(ctx, logInterval, s.updateProblem) })
 	loops.Go(func() { s.runPeriodically(ctx, examinationInterval, s.examineKeptSeries) })
-	loops.Go(func() { s.runPeriodically(ctx, examinationInterval, s.adoptLoggedKeep) })
+	loops.Go(func() { s.runPeriodically(ctx, examinationInterval, s.adoptLoggedSettings) })
+	loops.Go(func() { s.runTimeRecording(ctx) })
 	s.runPeriodically(ctx, logInterval, s.logFloors)
 	loops.Wait()
 }

@@ -40,6 +40,7 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	c := &testCluster{shard: shard, clusterMap: clustermap.Map{ShardCount: 1, Groups: make([]clustermap.Group, 2), Records: map[string]string{}}}
 	for index := range nodeCount {
 		c.clocks = append(c.clocks, noon)
+		c.clusterMap.Nodes = append(c.clusterMap.Nodes, clustermap.Node{ID: topology.NodeID(index + 1)})
 		c.clusterMap.Groups[1].Replicas = append(c.clusterMap.Groups[1].Replicas, topology.ReplicaID(index+1))
 	}
 	c.service = NewService(Config{
@@ -102,7 +103,12 @@ func (c *testCluster) Write(parts []replica.Part, _ time.Time, _ bool) {
 
 func (c *testCluster) setPeriod(t *testing.T, days int) Status {
 	t.Helper()
-	status, err := c.service.Update(t.Context(), Change{Readings: new(Period(days) * Period(day))}, true)
+	return c.update(t, Change{Readings: new(Period(days) * Period(day))}, true)
+}
+
+func (c *testCluster) update(t *testing.T, change Change, isConfirmed bool) Status {
+	t.Helper()
+	status, err := c.service.Update(t.Context(), change, isConfirmed)
 	if err != nil {
 		t.Fatal(err)
 	}

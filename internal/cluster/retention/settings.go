@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -86,24 +87,46 @@ type settings struct {
 	Readings Period       `json:"readings"`
 	Rollups  Period       `json:"rollups"`
 	Floors   store.Floors `json:"floors"`
+	// ShardFloors is zero, or the greatest floors of shards that have passed Floors, before a forced recovery or in a restored backup.
+	// It is never logged, because the other shards may have acknowledged readings below it.
+	ShardFloors store.Floors `json:"shard_floors,omitzero"`
 	// Directions applies only if HasDirections is set. Otherwise the shards keep theirs.
 	Directions    store.Directions `json:"directions,omitempty"`
 	HasDirections bool             `json:"has_directions,omitempty"`
 	// Keep selects the kept series. KeepVersion is 0 until it is first set, and then the shards keep theirs.
 	Keep        selectorList `json:"keep,omitempty"`
 	KeepVersion uint64       `json:"keep_version,omitempty"`
+	// KeepEpochOffset is the epoch in the restored backup's KeepVersion. The epochs of a restored cluster start at 0 again.
+	KeepEpochOffset uint64 `json:"keep_epoch_offset,omitempty"`
 	// Epoch is the metadata group's epoch in which the periods were last set or confirmed. A later one may have lost a change of them.
 	Epoch uint32 `json:"epoch,omitempty"`
 }
 
 var defaultSettings = settings{Version: recordVersion, Floors: store.Floors(segment.NoFloors)}
 
-// EncodeRestoredSettings returns the record of a restored cluster, which keeps everything from floors on.
-func EncodeRestoredSettings(floors store.Floors, directions store.Directions, kept keep.Declaration) string {
+// EncodeRestoredSettings returns the record of a restored cluster whose shards have floors from least to greatest. It expires nothing.
+func EncodeRestoredSettings(least, greatest store.Floors, directions store.Directions, kept keep.Declaration) string {
 	return settings{
-		Version: recordVersion, Floors: floors, Directions: directions, HasDirections: directions != "",
-		Keep: newSelectorList(kept.Selectors), KeepVersion: kept.Version,
-	}.encode()
+		Version: recordVersion, Floors: least, Directions: directions, HasDirections: directions != "",
+		Keep: newSelectorList(kept.Selectors), KeepVersion: kept.Version, KeepEpochOffset: kept.Version >> keepEpochShift,
+	}.addShardFloors(greatest).encode()
+}
+
+// findGreatestFloors returns the floors from which on every shard has its data.
+func (s settings) findGreatestFloors() store.Floors {
+	if s.ShardFloors == (store.Floors{}) {
+		return s.Floors
+	}
+	return store.Floors(segment.Floors(s.Floors).Raise(segment.Floors(s.ShardFloors)))
+}
+
+// addShardFloors returns settings whose greatest floors are at least logged.
+func (s settings) addShardFloors(logged store.Floors) settings {
+	previous := s.findGreatestFloors()
+	if raised := store.Floors(segment.Floors(previous).Raise(segment.Floors(logged))); raised != previous {
+		s.ShardFloors = raised
+	}
+	return s
 }
 
 func (s settings) encode() string {
@@ -132,12 +155,16 @@ func (s settings) raiseFloors(now time.Time) settings {
 	return s
 }
 
-// findLastAdvanceTime returns the earliest time at which the readings floor is due, or now if that is earlier.
+// findLastAdvanceTime returns the earliest time at which a floor is due, or now if that is earlier. It is zero without a period.
 func (s settings) findLastAdvanceTime(now time.Time) time.Time {
-	if due := time.Unix(0, s.Floors.Readings).UTC().Add(time.Duration(s.Readings)); due.Before(now) {
-		return due
+	if s.Readings == Forever {
+		return time.Time{}
 	}
-	return now
+	times := []time.Time{now, time.Unix(0, s.Floors.Readings).UTC().Add(time.Duration(s.Readings))}
+	if s.Rollups != Forever {
+		times = append(times, time.Unix(0, s.Floors.Rollups).UTC().Add(time.Duration(s.Rollups)))
+	}
+	return slices.MinFunc(times, time.Time.Compare)
 }
 
 // checkAutomaticAdvance refuses an advance that only a wrong clock or a long outage explains.
@@ -184,12 +211,28 @@ type Status struct {
 	Warning string `json:"warning,omitempty"`
 }
 
+func (s *Status) addWarning(warning string) {
+	if s.Warning != "" {
+		warning += ". Also, " + s.Warning
+	}
+	s.Warning = warning
+}
+
 func (s settings) describe() Status {
-	return Status{
+	status := Status{
 		Readings: describePolicy(s.Readings, s.Floors.Readings), Rollups: describePolicy(s.Rollups, s.Floors.Rollups),
 		Directions: append([]string{store.DefaultDirections}, s.Directions.ListSelectors()...), DirectionNames: store.DirectionNames, Applied: true,
 		Keep: s.Keep.listSelectors(),
 	}
+	addShardWarning := func(kind string, floor, greatest int64) {
+		if greatest > floor {
+			status.addWarning(fmt.Sprintf("some shards have expired their %s before %s, under a floor that a forced recovery or a restore has not given to the others",
+				kind, time.Unix(0, greatest).UTC().Format(time.DateOnly)))
+		}
+	}
+	addShardWarning("rollups", s.Floors.Rollups, s.findGreatestFloors().Rollups)
+	addShardWarning("readings", s.Floors.Readings, s.findGreatestFloors().Readings)
+	return status
 }
 
 func describePolicy(period Period, floor int64) Policy {
