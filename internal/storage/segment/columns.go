@@ -180,7 +180,11 @@ func (r *Reader) readColumnEntries(dst *ColumnSet, extent Extent, start *HeaderP
 	}
 	// The read exceeds the entries through lastField, unless it reaches the end of the header.
 	entriesOffset := start.entryOffset
-	encoded, err = r.data.read(r.file, Extent{Offset: entriesOffset, Length: min(headerEnd-entriesOffset, (int64(lastField)-start.field+1)*maxEntryBytes+1)})
+	entryCount := int64(lastField) - start.field + 1
+	if int64(firstField) <= start.field { // No entry is skipped.
+		entryCount = min(entryCount, int64(maxCount))
+	}
+	encoded, err = r.data.read(r.file, Extent{Offset: entriesOffset, Length: min(headerEnd-entriesOffset, entryCount*maxEntryBytes+1)})
 	if err != nil {
 		return next, err
 	}

@@ -36,7 +36,7 @@ type BlockEntry struct {
 
 type lastBlock struct {
 	field row.FieldIndex
-	block int
+	block int32
 }
 
 // SourceIndex lists one source's blocks.
@@ -57,7 +57,7 @@ func (x *SourceIndex) CountBlocks(field row.FieldIndex) int {
 	if !found {
 		return 0
 	}
-	return x.lastBlocks[index].block + 1
+	return int(x.lastBlocks[index].block) + 1
 }
 
 // ReadIndex decodes the index of a source.
@@ -101,7 +101,7 @@ func (r *Reader) readIndex(dst *SourceIndex, entry SourceEntry, keepsFields bool
 		field += parser.Bounded(row.MaxFieldIndex - field)
 		block := len(dst.Blocks) - 1 - int(parser.Bounded(int64(len(dst.Blocks)-1)))
 		if keepsFields {
-			dst.lastBlocks = append(dst.lastBlocks, lastBlock{field: row.FieldIndex(field), block: block})
+			dst.lastBlocks = append(dst.lastBlocks, lastBlock{field: row.FieldIndex(field), block: int32(block)})
 		}
 	}
 	return r.checkDecoding(parser.Finish("source index"))

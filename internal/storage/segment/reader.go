@@ -17,6 +17,8 @@ const (
 	scanReadaheadBytes = 32 << 10
 	// maxKeptSharedRows bounds the memory of each of the thousands of readers that a query may have.
 	maxKeptSharedRows = 1024
+	// Of an intact local block above maxBufferedBlockBytes, OpenColumns reads only the columns that it opens.
+	maxBufferedBlockBytes = 1 << 20
 )
 
 // Decoder holds the scratch memory of decoding. Readers on one goroutine may share it.
@@ -288,16 +290,18 @@ func (r *Reader) DecodeColumn(column *Column) error {
 
 // OpenColumns replaces the contents of dst with all timestamps of the block at extent, and with up to maxCount of its columns from
 // start on, which is zero or an earlier Block.NextColumns. The result is not modified, and only Block.LocateValues reads its positions.
-// The numbers and repeated strings stay in Column.Encoded, which is valid until the reader reads another block.
-func (r *Reader) OpenColumns(dst *Block, extent Extent, start HeaderPosition, maxCount int) error {
+// The numbers and repeated strings stay in Column.Encoded, which is valid until the reader reads other columns.
+func (r *Reader) OpenColumns(dst *Block, extent Extent, start HeaderPosition, maxCount int) (err error) {
 	dst.Reset()
 	dst.positions = dst.positions[:0]
-	encoded, err := r.data.read(r.file, extent)
-	if err != nil {
-		return err
+	// One read of the whole block serves those below. In a damaged file, it also tells whether any part of the block is unreadable.
+	if extent.Length <= maxBufferedBlockBytes || r.file.IsStub() || r.file.Damaged() {
+		whole, err := r.data.read(r.file, extent)
+		if err != nil {
+			return err
+		}
+		prefetch.Slice(whole[:min(len(whole), scanReadaheadBytes)])
 	}
-	prefetch.Slice(encoded[:min(len(encoded), scanReadaheadBytes)])
-	// These reads are served from the buffer that holds encoded, or from another.
 	block := &r.decoder.columnSet
 	if dst.NextColumns, err = r.readColumnEntries(block, extent, &start, 0, math.MaxUint32, maxCount); err != nil {
 		return err
@@ -305,11 +309,19 @@ func (r *Reader) OpenColumns(dst *Block, extent Extent, start HeaderPosition, ma
 	if err := r.openLists(dst, block); err != nil {
 		return err
 	}
+	span := Extent{Offset: block.columnsOffset}
+	if count := len(block.entries); count > 0 {
+		span.Length = block.entries[count-1].end - span.Offset
+	}
+	encoded, err := r.data.read(r.file, span)
+	if err != nil {
+		return err
+	}
 	var last decodedPresence
 	for index, entry := range block.entries {
 		location := block.locateColumn(index)
 		column := dst.AddColumn(entry.field)
-		column.Encoded = EncodedValues{data: encoded[location.Offset-extent.Offset:][:location.Length], Count: block.RowCount(int(entry.list))}
+		column.Encoded = EncodedValues{data: encoded[location.Offset-span.Offset:][:location.Length], Count: block.RowCount(int(entry.list))}
 		column.list = int(entry.list)
 		if entry.sparse {
 			if err := r.openPresence(dst, column, &last); err != nil {

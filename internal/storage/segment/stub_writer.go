@@ -76,7 +76,7 @@ func (p *stubPlanner) addSource(entry SourceEntry) error {
 	}
 	isLastBlock := map[int]bool{len(p.index.Blocks) - 1: true}
 	for _, last := range p.index.lastBlocks {
-		isLastBlock[last.block] = true
+		isLastBlock[int(last.block)] = true
 	}
 	p.readings = p.readings[:0]
 	for ordinal, block := range p.index.Blocks {

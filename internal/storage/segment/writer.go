@@ -175,7 +175,7 @@ func areEqual[T int64 | uint16](left, right []T) bool {
 }
 
 func (w *Writer) recordLastBlocks(columns []pendingColumn) {
-	merged := w.mergedBlocks[:0]
+	merged := slices.Grow(w.mergedBlocks[:0], max(len(columns), len(w.lastBlocks)))
 	previous := w.lastBlocks
 	for i := range columns {
 		field := columns[i].field
@@ -184,7 +184,7 @@ func (w *Writer) recordLastBlocks(columns []pendingColumn) {
 				merged = append(merged, previous[0])
 			}
 		}
-		merged = append(merged, lastBlock{field: field, block: w.blockCount})
+		merged = append(merged, lastBlock{field: field, block: int32(w.blockCount)})
 	}
 	merged = append(merged, previous...)
 	w.mergedBlocks = w.lastBlocks
@@ -201,7 +201,7 @@ func (w *Writer) EndSource() {
 		var nextField row.FieldIndex
 		for _, last := range w.lastBlocks {
 			w.index = binary.AppendUvarint(w.index, uint64(last.field-nextField))
-			w.index = binary.AppendUvarint(w.index, uint64(w.blockCount-1-last.block))
+			w.index = binary.AppendUvarint(w.index, uint64(w.blockCount-1-int(last.block)))
 			nextField = last.field + 1
 		}
 		w.entry.indexBytes = w.pages.write(w.index).Length
