@@ -25,6 +25,9 @@
 #ifndef JOINT
 #define JOINT 0 /* 1 makes each promotion into an odd number of voters joint. 2 allows both kinds of promotion. */
 #endif
+#ifndef REVERTS
+#define REVERTS 0 /* 1 ends the first move by removing its new voter. It does not replace replica 2, which is symmetric to replica 1. */
+#endif
 #ifndef SLOW_POLLS
 #define SLOW_POLLS 0 /* 1 lets one poll at a time overlap other steps. */
 #endif
@@ -289,20 +292,23 @@ inline run_election() {
 
 #define HAS_ODD_VOTER_COUNT (COUNT(LAST(actor).voters) % 2 == 1)
 
+#define MUST_REVERT (REVERTS && LAST(actor).joined_count == 4)
+
 #define STEPS_WITH_PEER(r) \
 	:: d_step { SLOW_ELECTIONS && replica[actor].role == CANDIDATE && HAS(LAST(actor).voters, r) && WOULD_VOTE(r, replica[actor].term) -> grant_vote(r) } \
 	:: d_step { \
 		IS_LEADING && r != actor && HAS(MEMBERS(replica[actor].log), r) && !replica[r].is_polling && replica[r].term <= replica[actor].term -> \
 		peer = r; replicate() \
 	} \
-	:: d_step { MAY_CHANGE && r == LAST(actor).joined_count && LAST(actor).learners == 0 -> peer = r; change_membership(false, 0) } \
+	:: d_step { MAY_CHANGE && r == LAST(actor).joined_count && LAST(actor).learners == 0 && !(MUST_REVERT && HAS(LAST(actor).voters, 3)) -> peer = r; change_membership(false, 0) } \
 	:: d_step { MAY_CHANGE && HAS(LAST(actor).learners, r) && MAY_PROMOTE(r) && (JOINT != 1 || !HAS_ODD_VOTER_COUNT) -> peer = r; change_membership(true, 0) } \
 	:: d_step { \
-		JOINT && MAY_CHANGE && HAS_ODD_VOTER_COUNT && HAS(LAST(actor).voters, r) && LAST(actor).learners != 0 && MAY_PROMOTE(LAST(actor).joined_count - 1) -> \
+		JOINT && MAY_CHANGE && HAS_ODD_VOTER_COUNT && !(MUST_REVERT && r == 2) && \
+		HAS(LAST(actor).voters, r) && LAST(actor).learners != 0 && MAY_PROMOTE(LAST(actor).joined_count - 1) -> \
 		peer = LAST(actor).joined_count - 1; change_membership(true, r + 1) \
 	} \
 	:: d_step { \
-		MAY_CHANGE && r != actor && \
+		MAY_CHANGE && r != actor && (!MUST_REVERT || r == 3) && \
 		(CANCELS && HAS(LAST(actor).learners, r) || HAS(LAST(actor).voters, r) && COUNT(LAST(actor).voters) > MIN_VOTERS && MAY_REMOVE_VOTER(r)) -> \
 		peer = r; change_membership(false, 0) \
 	}
