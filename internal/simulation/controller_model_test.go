@@ -47,6 +47,8 @@ type modelGroup struct {
 	matchIndexes     map[topology.ReplicaID]topology.LogIndex
 	// awaitsFounders means that the group was added, and that its voters have not all run at once since.
 	awaitsFounders bool
+	// outgoing and incoming are zero unless the membership is joint.
+	outgoing, incoming topology.ReplicaID
 }
 
 // modelController is one term of the controller. A deposed one commits nothing, but goes on with its tasks.
@@ -158,7 +160,7 @@ func (s *controlSimulation) listWorking(shard topology.ShardID, replicas []topol
 func (s *controlSimulation) replicate(shard topology.ShardID) {
 	group := s.groups[shard]
 	voters := s.listWorking(shard, group.voters)
-	if len(voters) <= len(group.voters)/2 {
+	if !consensus.HasQuorum(group.voters, group.outgoing, group.incoming, func(id topology.ReplicaID) bool { return slices.Contains(voters, id) }) {
 		group.leader = 0
 		return
 	}
@@ -181,6 +183,7 @@ func (s *controlSimulation) describeReplica(shard topology.ShardID, id topology.
 	report := observation.ReplicaReport{Shard: shard, ID: id, Term: 1, IsLeader: id == group.leader, LastIndex: group.matchIndexes[id]}
 	if report.IsLeader {
 		report.CommitIndex, report.Voters, report.Learners = group.commitIndex, slices.Clone(group.voters), slices.Clone(group.learners)
+		report.Outgoing, report.Incoming = group.outgoing, group.incoming
 		for _, member := range slices.Concat(group.voters, group.learners) {
 			report.Progress = append(report.Progress, observation.MemberProgress{ID: member, MatchIndex: group.matchIndexes[member]})
 		}
@@ -317,6 +320,16 @@ func (s *controlSimulation) performAction(c *modelController, action rules.Actio
 	return result
 }
 
+// leaveJointMembership follows the function of that name in package consensus.
+func (s *controlSimulation) leaveJointMembership(shard topology.ShardID) error {
+	group := s.groups[shard]
+	if len(s.listWorking(shard, group.voters)) <= len(group.voters)/2 {
+		return errors.New("no majority of the voters responds")
+	}
+	group.outgoing, group.incoming = 0, 0
+	return consensus.ErrChangePending
+}
+
 // serveReplicaRequest follows the server of package replicaops. It makes none of the checks that are the controller's duty.
 func (s *controlSimulation) serveReplicaRequest(node *modelNode, action rules.Action) (reply replicaops.Reply, err error) {
 	shard, id := action.Group.Shard, action.Replica
@@ -349,16 +362,23 @@ func (s *controlSimulation) serveReplicaRequest(node *modelNode, action rules.Ac
 		group.learners = append(group.learners, id)
 	case operation == replicaops.Promote && slices.Contains(group.learners, id):
 		reply.IsLearnerBehind = group.matchIndexes[id] < group.commitIndex
-		if !reply.IsLearnerBehind {
+		if !reply.IsLearnerBehind && group.incoming != 0 {
+			err = s.leaveJointMembership(shard)
+		} else if !reply.IsLearnerBehind {
+			if replaced := node.clusterMap.Group(shard).Move.Remove; slices.Contains(group.voters, replaced) && len(group.voters)%2 == 1 {
+				group.outgoing, group.incoming = replaced, id
+			}
 			group.learners, group.voters = slices.DeleteFunc(group.learners, isSubject), append(group.voters, id)
 		}
 	case operation == replicaops.Remove && slices.Contains(group.learners, id):
 		group.learners = slices.DeleteFunc(group.learners, isSubject)
 	case operation == replicaops.Remove && id != group.leader && slices.Contains(group.voters, id):
 		remaining := slices.DeleteFunc(slices.Clone(group.voters), isSubject)
-		reply.IsLearnerBehind = len(s.listWorking(shard, remaining)) < consensus.CountRemovalConfirmations(len(remaining))
-		if !reply.IsLearnerBehind {
-			group.voters = remaining
+		reply.IsLearnerBehind = id != group.incoming && len(s.listWorking(shard, remaining)) < consensus.CountRemovalConfirmations(len(remaining))
+		if !reply.IsLearnerBehind && group.incoming != 0 && id != group.outgoing && id != group.incoming {
+			err = s.leaveJointMembership(shard)
+		} else if !reply.IsLearnerBehind {
+			group.voters, group.outgoing, group.incoming = remaining, 0, 0
 		}
 	default:
 		err = fmt.Errorf("%s does not apply to replica %v", operation, id)

@@ -17,6 +17,9 @@ var controllerMutants = []mutant{
 	{"controller keeps the learner of a canceled move", controllerScript, false, []substitution{
 		{"cluster/controller/rules/task.go", "if learner != add {", "if false {"},
 	}},
+	{"planner keeps a lost incoming voter", "simulation.TestControllerHealsAJointMembershipWithoutItsZone", false, []substitution{
+		{"cluster/placement/plan.go", "return removed != incoming && ", "return "},
+	}},
 	{"controller updates a group of another version", "cluster/controller/rules.TestGroupUpdateFailsAfterAnotherChangeOfTheGroup", false, []substitution{
 		{"cluster/controller/rules/action.go", "if group.Version != a.Group.Version {", "if false {"},
 	}},

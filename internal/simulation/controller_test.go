@@ -173,6 +173,42 @@ func TestControllerHealsThroughFaults(t *testing.T) {
 	}
 }
 
+// Both replicas of a move are lost for good, so neither can confirm the removal of the other.
+func TestControllerHealsAJointMembershipWithoutItsZone(t *testing.T) {
+	checkedCount := 0
+	for seed := range uint64(60) {
+		s := newControlSimulation(t, seed)
+		s.runFor(10 * time.Second)
+		for range 12 - len(s.clusterMap.Nodes) {
+			s.addNode()
+		}
+		s.isLossy = true // Slow calls keep a membership joint for several ticks.
+		var joint *modelGroup
+		for deadline := s.now().Add(time.Minute); joint == nil && s.now().Before(deadline); {
+			s.runFor(controlTickInterval)
+			for _, entry := range s.clusterMap.Groups {
+				if group := s.groups[entry.Shard]; group.incoming != 0 {
+					joint = group
+				}
+			}
+		}
+		if joint == nil {
+			continue
+		}
+		s.nodes[joint.outgoing.Node()].isDown, s.nodes[joint.incoming.Node()].isDown = true, true
+		s.isLossy = false
+		s.runFor(controlTickInterval)
+		if slices.ContainsFunc(s.clusterMap.Groups, func(entry clustermap.Group) bool { return s.groups[entry.Shard].leader == 0 }) {
+			continue // The move was between two zones, whose nodes are the majority of another group.
+		}
+		checkedCount++
+		s.waitUntilHealed(s.findUnhealedState)
+	}
+	if checkedCount < 10 {
+		t.Errorf("%d seeds lost both replicas of a joint membership, expected at least 10", checkedCount)
+	}
+}
+
 func TestControllerSimulationIsDeterministic(t *testing.T) {
 	for seed := range uint64(10) {
 		first, second := newControlSimulation(t, seed), newControlSimulation(t, seed)

@@ -25,6 +25,10 @@ type move struct {
 	isSynced  replica.Condition
 	creator   *process
 	isCreated bool
+	// isPlain imitates a cluster before topology.Format7. isPromoted is set once the promotion has committed.
+	isPlain, isPromoted bool
+	// resumeTime delays the next step.
+	resumeTime time.Duration
 }
 
 // withProcess runs action on the node if it is running and not paused.
@@ -50,9 +54,14 @@ func (s *simulation) stepMove() {
 	committed := m.model.membership
 	leader := s.findLeader(shard)
 	change := func(change replica.Change) {
-		leader.withProcess(func(host *replica.Host) { _, _ = host.ChangeMembership(shard, change) })
+		leader.withProcess(func(host *replica.Host) {
+			previous, _ := leader.findStatus(shard)
+			_, _ = host.ChangeMembership(shard, change)
+			s.splitJointMembership(leader, previous.Membership)
+		})
 	}
 	switch {
+	case s.now < m.resumeTime && !s.isHealed:
 	case !m.isCreated:
 		s.createLearner(m)
 	case m.removed != m.added && committed.Contains(m.added) && !committed.IsVoter(m.added) && !s.isHealed && s.chance(0.1):
@@ -61,7 +70,13 @@ func (s *simulation) stepMove() {
 	case m.removed != m.added && !committed.Contains(m.added):
 		change(replica.Change{Kind: replica.AddLearner, Replica: m.added})
 	case m.removed != m.added && !committed.IsVoter(m.added):
-		change(replica.Change{Kind: replica.Promote, Replica: m.added})
+		promotion := replica.Change{Kind: replica.Promote, Replica: m.added, Replaced: m.removed}
+		if m.isPlain {
+			promotion.Replaced = 0
+		}
+		change(promotion)
+	case !m.isPromoted && committed.Incoming == m.added && s.settings.hasMoves:
+		s.varyJointMove(m)
 	case committed.Contains(m.removed) && leader != nil && leader.id == m.removed.Node():
 		leader.withProcess(func(host *replica.Host) { _ = host.TransferLeadership(shard, pick(s, committed.Voters...).Node()) })
 	case committed.Contains(m.removed):
@@ -86,6 +101,47 @@ func (s *simulation) stepMove() {
 	}
 }
 
+// varyJointMove may keep the joint membership for longer, and remove another voter than the planned one, as the controller does with a lost one.
+func (s *simulation) varyJointMove(m *move) {
+	s.record("joint membership", m.model.shard)
+	m.isPromoted = true
+	if s.chance(0.3) {
+		m.resumeTime = s.now + s.delay(3*time.Second)
+	}
+	if m.removed != m.added && s.chance(0.5) {
+		m.removed = pick(s, m.model.membership.Voters...)
+	}
+	if m.removed == m.added {
+		s.record("joint membership reverted", m.model.shard)
+	}
+}
+
+// splitJointMembership may cut the leader and one other node off from the rest, if the leader has just entered or left a joint membership.
+func (s *simulation) splitJointMembership(leader *node, previous consensus.Membership) {
+	status, _ := leader.findStatus(s.move.model.shard)
+	latest := status.Membership
+	if latest.Incoming == previous.Incoming || !s.settings.hasMoves || s.isHealed {
+		return
+	}
+	if latest.Incoming == 0 && len(latest.Voters) == len(previous.Voters) {
+		s.record("joint membership made plain", s.move.model.shard)
+	}
+	if !s.chance(0.3) {
+		return
+	}
+	side := []topology.NodeID{leader.id, pick(s, latest.Voters...).Node()}
+	var links [][2]topology.NodeID
+	for _, other := range s.nodes {
+		for _, id := range side {
+			if !slices.Contains(side, other.id) {
+				links = append(links, [2]topology.NodeID{id, other.id}, [2]topology.NodeID{other.id, id})
+			}
+		}
+	}
+	s.record("joint membership split", side)
+	s.cutLinks(s.delay(3*time.Second), links)
+}
+
 func (n *node) hasSettledMembership(shard topology.ShardID, expected consensus.Membership) bool {
 	status, _ := n.findStatus(shard)
 	return status.IsMembershipSettled && status.Membership.Position == expected.Position
@@ -99,7 +155,7 @@ func (s *simulation) startMove() {
 	case len(model.membership.Voters) < 3:
 		s.move = &move{model: model, target: target}
 	case s.settings.hasMoves && !s.isHealed && s.chance(0.1):
-		s.move = &move{model: model, target: target, removed: pick(s, model.membership.Voters...)}
+		s.move = &move{model: model, target: target, removed: pick(s, model.membership.Voters...), isPlain: s.chance(0.2)}
 		s.log("move of shard %d from %v to node %d", model.shard, s.move.removed, target.id)
 	}
 }

@@ -73,6 +73,29 @@ func TestRemovalWaitsForEveryRemainingVoter(t *testing.T) {
 	})
 }
 
+// The old and the new replica share a zone, which fails once the promotion has committed.
+func TestMoveSurvivesTheLossOfItsZone(t *testing.T) {
+	for _, isLeaderMoved := range []bool{false, true} {
+		runScenarioOnNodes(t, 4, func(s *scenario) {
+			source := s.c
+			if isLeaderMoved {
+				source = s.a
+			}
+			s.schedule(moveInterval, s.stepMove)
+			target := s.startReplacing(source)
+			s.waitUntil("the group has four voters", func() bool { return len(s.model.membership.Voters) == 4 })
+			s.setIsolated(source, true)
+			s.setIsolated(target, true)
+			if !s.commitProbe(s.model, majorityTimeout) {
+				s.fail("the voters %v commit nothing without the nodes %d and %d", s.model.membership.Voters, source.id, target.id)
+			}
+			s.setIsolated(source, false)
+			s.setIsolated(target, false)
+			s.awaitMove()
+		})
+	}
+}
+
 // c installs a segment from which a later deletion has been purged, and then becomes the only voter without that deletion.
 func TestForcedRecoveryInMidCatchUpServesLeaderReads(t *testing.T) {
 	runScenario(t, func(s *scenario) {

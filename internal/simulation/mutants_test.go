@@ -40,6 +40,18 @@ var mutants = []mutant{
 	{"removal ignores a lagging voter", "simulation.TestRemovalWaitsForEveryRemainingVoter", false, []substitution{
 		{"replication/consensus/membership.go", "remainingCount/2+2", "remainingCount/2+1"},
 	}},
+	{"promotion is never joint", "simulation.TestMoveSurvivesTheLossOfItsZone", false, []substitution{
+		{"replication/consensus/membership.go", "len(current.Voters)%2 == 1", "false"},
+	}},
+	{"joint quorum counts only the new voters", "replication/consensus.TestJointMembershipCommitsAndElectsWithExactlyItsQuorums", true, []substitution{
+		{"replication/consensus/quorum.go", "oldMargin > 0 && newMargin > 0", "newMargin > 0"},
+	}},
+	{"joint quorum counts only the old voters", "replication/consensus.TestJointMembershipCommitsAndElectsWithExactlyItsQuorums", true, []substitution{
+		{"replication/consensus/quorum.go", "oldMargin > 0 && newMargin > 0", "oldMargin > 0"},
+	}},
+	{"any voter leaves a joint membership", "replication/consensus.TestThirdVoterIsRemovedOnlyAfterTheJointMembershipHasEnded", false, []substitution{
+		{"replication/consensus/membership.go", "case current.Incoming != 0 && id != current.Outgoing", "case false && id != current.Outgoing"},
+	}},
 	{"commit passes the synced index of the leader", "replication/consensus.TestCommitStaysWithinTheLeadersSyncedLog", false, []substitution{
 		{"replication/consensus/leader.go", "min(r.log.synced, findMajorityValue(r, ", "min(r.log.lastIndex(), findMajorityValue(r, "},
 	}},

@@ -29,6 +29,7 @@ var rarePaths = []string{
 	"deletion applied", "dropped series refused", "retention applied", "leader read", "follower read", "peer read on a leader", "peer read on a follower", "peer read through frames",
 	"stale witness", "witness lost without power loss", "vouch", "vouch refused", "shutdown with a dead peer", "forced recovery", "write exposed to a forced recovery",
 	"replica added", "move canceled", "commit majority failed", "stale epoch refused", "reused batch ID refused", "series over the limit refused", "write to several shards",
+	"joint membership", "joint membership reverted", "joint membership made plain", "joint membership split",
 	"readings query", "latest query", "aggregate query", "read of an old snapshot", "job suspended", "job overlapped a merge",
 	"leadership transfer", "graceful stop", "seal outside the log", "commit by a bare majority", "placement read", "former voters restored", "write held for its batch", "write held for the whole batch delay",
 }

@@ -97,7 +97,7 @@ func (s *server) handleReplica(ctx context.Context, request Request) (reply Repl
 	case AddLearner:
 		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.AddLearner, Replica: request.Replica})
 	case Promote:
-		err = s.changeMembership(ctx, group, consensus.Change{Kind: consensus.Promote, Replica: request.Replica})
+		err = s.changeMembership(ctx, group, consensus.Change{Kind: consensus.Promote, Replica: request.Replica, Replaced: group.Move.Remove})
 	case Remove:
 		err = s.changeMembership(ctx, group, consensus.Change{Kind: consensus.Remove, Replica: request.Replica})
 	case Transfer:
@@ -118,12 +118,13 @@ func isMemberBehind(err error) bool {
 	return errors.Is(err, consensus.ErrLearnerBehind) || errors.Is(err, consensus.ErrVoterBehind)
 }
 
-// changeMembership repeats change while a member is behind and the map has the same group. A repetition by the controller would cost three calls.
+// changeMembership repeats change while a member is behind or another change is pending, and the map has the same group.
+// A repetition by the controller would cost three calls.
 func (s *server) changeMembership(ctx context.Context, group *clustermap.Group, change consensus.Change) error {
 	deadline := time.Now().Add(catchUpWait)
 	for {
 		err := s.local.Engine().ChangeMembership(ctx, group.Shard, change)
-		if !isMemberBehind(err) || time.Now().After(deadline) {
+		if !isMemberBehind(err) && !errors.Is(err, consensus.ErrChangePending) || time.Now().After(deadline) {
 			return err
 		}
 		rpc.Sleep(ctx, replica.TickInterval)

@@ -154,16 +154,16 @@ func (r *Replica) handleVoteResponse(m *Message) {
 	r.countVotes()
 }
 
-// countRequiredVotes returns a majority, or every voter while awaitsEveryFounder.
-func (r *Replica) countRequiredVotes() int {
+// hasRequiredVotes reports whether grants are a quorum, or every voter while awaitsEveryFounder.
+func (r *Replica) hasRequiredVotes(grants []topology.ReplicaID) bool {
 	if r.awaitsEveryFounder() {
-		return len(r.Membership().Voters)
+		return len(grants) >= len(r.Membership().Voters)
 	}
-	return r.Membership().majority()
+	return r.Membership().hasMajority(grants)
 }
 
 func (r *Replica) hasWon(round *ballot) bool {
-	return round.grants != nil && len(round.grants) >= r.countRequiredVotes()
+	return round.grants != nil && r.hasRequiredVotes(round.grants)
 }
 
 // endElection follows the first sign of the present term's leader.

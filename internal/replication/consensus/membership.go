@@ -45,8 +45,6 @@ func findOnNode(ids []topology.ReplicaID, node topology.NodeID) topology.Replica
 	return 0
 }
 
-func (m Membership) majority() int { return len(m.Voters)/2 + 1 }
-
 // jointMarker is no replica's ID. In the encoded learners of a joint membership, it precedes Outgoing and Incoming.
 const jointMarker topology.ReplicaID = 0
 
