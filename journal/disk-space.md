@@ -144,6 +144,12 @@ followers, both at once, whenever the commit of a large batch took over 300 ms. 
 All of eight runs of the final rule ended `healthy`.
 
 **Cost.** Large batches stop earlier: disks of 128 MiB took 24 to 60 instead of 72 MiB in batches of 12 MiB.
+Thousands of readings per server CPU second on three nodes, alternately, beside other work. No write got 503, and the noise is as large as the differences:
+
+| Load | Before | After |
+|---|---|---|
+| 70,000 readings/s, ample disks | 479, 586, 534 | 520, 580, 556 |
+| 1 million readings/s on a shared tmpfs of 760 MiB, so that all credits are limited | 2,857, 2,406, 2,396 | 2,628, 2,496, 2,322 |
 
 **What remains.** A follower without which a shard commits nothing still receives the entries that it lacks, whatever its credit. A node's own leaders take their share anew for each batch, so
 they and its peers together can exceed its space for one heartbeat, by two thirds on three nodes. The other half of the margin must cover that. A segment is assumed to be no larger than its memtable.
