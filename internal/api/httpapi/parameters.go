@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"fmt"
 	"mime"
 	"net/http"
@@ -31,9 +32,12 @@ func (table *routeTable) addNative(pattern string, required role, parameterNames
 
 // checkParameters parses the form of request, and reports whatever a handler of the named parameters would ignore.
 func checkParameters(request *http.Request, names []string) error {
-	if request.ContentLength != 0 {
+	if request.ContentLength != 0 || request.Method == http.MethodPost {
 		mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")) // An invalid type is not that of a form.
-		if request.Method != http.MethodPost || mediaType != "application/x-www-form-urlencoded" {
+		switch isForm := request.Method == http.MethodPost && mediaType == "application/x-www-form-urlencoded"; {
+		case isForm && mayHaveUnframedBody(request):
+			return errors.New(unframedBodyMessage)
+		case !isForm && request.ContentLength != 0:
 			return fmt.Errorf("the request is a %s with a body of type %.50q, expected parameters in the URL, or a POST of application/x-www-form-urlencoded",
 				request.Method, mediaType)
 		}

@@ -93,7 +93,19 @@ func (p *writeParser) parseParameters(target *url.URL) (*writeParameters, error)
 	return parsed, nil
 }
 
+const unframedBodyMessage = "the request has neither a Content-Length nor chunked encoding, so its body cannot be read; send one of them"
+
+// mayHaveUnframedBody reports whether a body may follow a header that declares none. Such a body can arrive at any time after
+// the header, so only the header can exclude it: curl omits Content-Length for an empty POST, and sends a Content-Type with any data.
+func mayHaveUnframedBody(request *http.Request) bool {
+	return request.ContentLength == 0 && request.ProtoMajor == 1 && request.Header["Content-Length"] == nil &&
+		(request.Header["Content-Type"] != nil || !strings.HasPrefix(request.UserAgent(), "curl/"))
+}
+
 func (p *writeParser) parseRequest(request *http.Request) (*ingest.Request, error) {
+	if mayHaveUnframedBody(request) {
+		return nil, &ingest.Error{Class: ingest.Invalid, Message: unframedBodyMessage}
+	}
 	parameters, err := p.parseParameters(request.URL)
 	if err != nil {
 		return nil, err

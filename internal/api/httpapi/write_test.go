@@ -29,6 +29,7 @@ func newWriteMux(engine *ingesttest.Engine) *http.ServeMux {
 func serveWrite(mux *http.ServeMux, methodAndTarget, header, body string) *httptest.ResponseRecorder {
 	method, target, _ := strings.Cut(methodAndTarget, " ")
 	request := httptest.NewRequest(method, target, strings.NewReader(body))
+	request.Header.Set("Content-Length", strconv.Itoa(len(body)))
 	response := httptest.NewRecorder()
 	if name, value, found := strings.Cut(header, ": "); found {
 		request.Header.Set(name, value)
