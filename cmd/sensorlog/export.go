@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,7 +26,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/retention"
 )
 
-// maxExportRepetitions bounds how often an export to a file starts again after the node has aborted its answer.
+// maxExportRepetitions bounds how often an export to a file starts again after its answer was interrupted.
 const maxExportRepetitions = 3
 
 type exportCommand struct {
@@ -113,7 +114,13 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s exists; --force replaces a regular file", c.Output)
 	}
 	err := c.exportOnce(ctx)
-	for count := 0; count < maxExportRepetitions && c.Output != "-" && errors.Is(err, io.ErrUnexpectedEOF); count++ {
+	for count := 0; count < maxExportRepetitions && c.Output != "-" && ctx.Err() == nil; count++ {
+		if interruption, isInterrupted := errors.AsType[*interruptedAnswerError](err); isInterrupted {
+			next := slices.Index(c.URL, interruption.baseURL) + 1
+			c.URL = slices.Concat(c.URL[next:], c.URL[:next]) // The failed node comes last.
+		} else if !errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		}
 		fmt.Fprintf(os.Stderr, "Starting again: %v\n", err)
 		err = c.exportOnce(ctx)
 	}

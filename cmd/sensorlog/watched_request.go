@@ -90,20 +90,33 @@ func (t *watchedTransport) RoundTrip(request *http.Request) (*http.Response, err
 		cancel(nil)
 		return nil, err
 	}
-	response.Body = &watchedBody{response.Body, func() func() { return t.startWait(ctx, cancel) }, cancel}
+	response.Body = &watchedBody{response.Body, t.baseURL, func() func() { return t.startWait(ctx, cancel) }, cancel}
 	return response, nil
 }
 
 type watchedBody struct {
 	io.ReadCloser
+	baseURL   string
 	startWait func() (endWait func())
 	cancel    context.CancelCauseFunc
 }
 
 func (b *watchedBody) Read(buffer []byte) (int, error) {
 	defer b.startWait()()
-	return b.ReadCloser.Read(buffer)
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil && err != io.EOF {
+		err = &interruptedAnswerError{err, b.baseURL}
+	}
+	return count, err
 }
+
+// interruptedAnswerError is any failure to read the body of an answer from baseURL.
+type interruptedAnswerError struct {
+	error
+	baseURL string
+}
+
+func (e *interruptedAnswerError) Unwrap() error { return e.error }
 
 func (b *watchedBody) Close() error {
 	defer b.cancel(nil)
