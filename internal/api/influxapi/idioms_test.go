@@ -60,3 +60,27 @@ func TestFillAppliesToFieldsThatARowOfReadingsLacks(t *testing.T) {
 		{"SELECT rare, energy FROM m GROUP BY turbine fill(previous) LIMIT 3", `"values":[[0,null,100],[1,null,101],[2,null,102]]`},
 	})
 }
+
+func TestNestedTransformationsReadOneBucketBeforeTheRange(t *testing.T) {
+	const rest = " FROM m WHERE turbine = 'a' AND time >= 15s AND time < 30s GROUP BY time(5s)"
+	newCounterFixture(t).requireAnswers(t, [][2]string{
+		{"SELECT difference(difference(max(energy)))" + rest, `"values":[[20,0],[25,0]]`},
+		{"SELECT difference(difference(max(energy)))" + rest + " ORDER BY time DESC", `"values":[[20,0],[15,0]]`},
+		{"SELECT moving_average(difference(max(energy)), 2)" + rest, `"values":[[15,5],[20,5],[25,5]]`},
+	})
+}
+
+func TestShowMeasurementsComparesAllValuesOfATag(t *testing.T) {
+	f := newCounterFixture(t)
+	for _, labels := range [][]string{{"mixed", "turbine", "c"}, {"mixed", "site", "x"}, {"untagged", "site", "y"}} {
+		f.Write(querytest.MakeKey(row.MeasurementLabel, labels[0], labels[1], labels[2]), 0, row.NamedField{Name: "energy", Value: row.IntValue(1)})
+	}
+	f.requireAnswers(t, [][2]string{
+		{"SHOW MEASUREMENTS WHERE turbine != 'a'", `"values":[["mixed"]]`},
+		{"SHOW MEASUREMENTS WHERE turbine !~ /c/", `"values":[["m"]]`},
+		{"SHOW MEASUREMENTS WHERE turbine = ''", `[{"statement_id":0}]`},
+		{"SHOW MEASUREMENTS WHERE turbine != ''", `"values":[["m"],["mixed"]]`},
+		{"SHOW MEASUREMENTS WHERE turbine = 'c' AND site = 'x'", `"values":[["mixed"]]`},
+		{"SHOW MEASUREMENTS WHERE (turbine = 'a' OR site =~ /./) AND _name != 'mixed'", `"values":[["m"],["untagged"]]`},
+	})
+}

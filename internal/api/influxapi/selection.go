@@ -45,6 +45,8 @@ type selection struct {
 	columns         []evaluator
 	aggregates      []*aggregateCall
 	transformations []*transformation
+	// maxExtraStepCount bounds expressionScope.extraStepCount.
+	maxExtraStepCount int
 	// previousReadings holds the state of each fillReadings, within one series.
 	previousReadings []*value
 	// hasPlainFields and hasTransformedFields mean that a column names a field or tag outside any aggregate, without or within a transformation.
@@ -68,6 +70,7 @@ func (x *execution) compileSelection(statement *influxql.SelectStatement, outer 
 	s := &selection{
 		execution: x, statement: statement, fill: statement.Fill, subqueries: listSubqueries(statement), grid: bucketGrid{location: statement.Location},
 		fieldSlots: map[string]int{}, tagSlots: map[string]int{}, groups: map[string]*group{}, subqueryColumns: map[string]bool{},
+		maxExtraStepCount: findMaxExtraStepCount(statement.Fields),
 	}
 	switch {
 	case statement.Target != nil:

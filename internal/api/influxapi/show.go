@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/influxdata/influxql"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -26,7 +27,9 @@ type listing struct {
 	*execution
 	writer        *Writer
 	limit, offset int // Of the rows of each series.
-	selectors     selectorUnion
+	measurements  selectorUnion
+	condition     influxql.Expr // Without its times. May be nil.
+	selectors     selectorUnion // The series of measurements in which condition holds.
 	times         row.TimeRange
 }
 
@@ -77,7 +80,11 @@ func (x *execution) executeShow(statement influxql.Statement, writer *Writer) er
 	if err := l.compileFilter(database, sources, condition); err != nil || len(l.selectors) == 0 {
 		return err
 	}
-	if err := l.declareExtent(l.selectors); err != nil {
+	extent := l.selectors
+	if _, listsMeasurements := statement.(*influxql.ShowMeasurementsStatement); listsMeasurements {
+		extent = l.measurements
+	}
+	if err := l.declareExtent(extent); err != nil {
 		return err
 	}
 	return run()
@@ -118,7 +125,7 @@ func (l *listing) compileFilter(database string, sources influxql.Sources, condi
 	if err == nil && !isExact {
 		return newUnsupportedError("SHOW with a condition other than up to %d alternatives of tag comparisons and time", maxSelectorCount)
 	}
-	l.selectors = intersectSelectors(measurements, selectors)
+	l.measurements, l.condition, l.selectors = measurements, condition, intersectSelectors(measurements, selectors)
 	return err
 }
 
@@ -182,11 +189,61 @@ func (l *listing) showRetentionPolicies() error {
 }
 
 func (l *listing) showMeasurements() error {
-	names, err := l.listLabelValues(l.selectors, l.times, row.MeasurementLabel)
+	names, err := l.listMeasurements(l.condition)
 	if err != nil {
 		return err
 	}
 	return l.writeSeries("measurements", []string{"name"}, names)
+}
+
+// listMeasurements returns the sorted measurements in which condition holds. As in InfluxDB, each comparison applies to
+// all values that a measurement has for the tag: = and =~ need a match, and != and !~ need a value but no match.
+func (l *listing) listMeasurements(condition influxql.Expr) ([]string, error) {
+	switch condition := condition.(type) {
+	case *influxql.ParenExpr:
+		return l.listMeasurements(condition.Expr)
+	case *influxql.BinaryExpr:
+		if condition.Op != influxql.AND && condition.Op != influxql.OR {
+			return l.listComparedMeasurements(condition)
+		}
+		left, err := l.listMeasurements(condition.LHS)
+		if err != nil {
+			return nil, err
+		}
+		right, err := l.listMeasurements(condition.RHS)
+		if condition.Op == influxql.AND {
+			return filterNames(left, right, true), err
+		}
+		return slices.Compact(slices.Sorted(slices.Values(append(left, right...)))), err
+	}
+	selectors, _, _ := convertCondition(condition, 1) // It is nil or a boolean.
+	return l.listLabelValues(intersectSelectors(l.measurements, selectors), l.times, row.MeasurementLabel)
+}
+
+func (l *listing) listComparedMeasurements(comparison *influxql.BinaryExpr) ([]string, error) {
+	matcher, err := convertComparison(comparison) // compileFilter has refused other expressions.
+	isNegated := comparison.Op == influxql.NEQ || comparison.Op == influxql.NEQREGEX
+	if err == nil && isNegated {
+		matcher, err = matcher.Inverse()
+	}
+	if err != nil {
+		return nil, err
+	}
+	tagged := narrowSelectors(l.measurements, &labels.Matcher{Type: labels.MatchNotEqual, Name: matcher.Name})
+	matching, err := l.listLabelValues(narrowSelectors(tagged, matcher), l.times, row.MeasurementLabel)
+	if err != nil || !isNegated {
+		return matching, err
+	}
+	names, err := l.listLabelValues(tagged, l.times, row.MeasurementLabel)
+	return filterNames(names, matching, false), err
+}
+
+// filterNames keeps the names whose presence in sortedNames equals isPresent.
+func filterNames(names, sortedNames []string, isPresent bool) []string {
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, isFound := slices.BinarySearch(sortedNames, name)
+		return isFound != isPresent
+	})
 }
 
 // showByMeasurement writes one series for each measurement, with the cells that listCells returns.

@@ -46,7 +46,7 @@ func (s *selection) compileTransformation(call *influxql.Call, scope expressionS
 	}
 	scope.isTransformed = true
 	if call.Name != "cumulative_sum" {
-		scope.extraStepCount++
+		scope.extraStepCount = min(scope.extraStepCount+1, s.maxExtraStepCount)
 	}
 	aggregateCount := len(s.aggregates)
 	operand, err := s.compileExpression(call.Args[0], scope)
@@ -68,6 +68,19 @@ func (s *selection) compileTransformation(call *influxql.Call, scope expressionS
 		current.isPresent, state.output = true, output
 		return output
 	}, err
+}
+
+// findMaxExtraStepCount returns InfluxDB's bound on the buckets that nested transformations read before the range:
+// the longest window of a moving_average in columns, or 1.
+func findMaxExtraStepCount(columns influxql.Fields) int {
+	count := 1
+	influxql.WalkFunc(columns, func(node influxql.Node) {
+		if call, isCall := node.(*influxql.Call); isCall && call.Name == "moving_average" && len(call.Args) == 2 {
+			length, _ := parseCountArgument(call, 2) // buildTransformer reports the error.
+			count = max(count, length)
+		}
+	})
+	return count
 }
 
 func (s *selection) buildTransformer(call *influxql.Call, state *transformation) (transformer, error) {
