@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -50,6 +51,7 @@ type wideWriter struct {
 type wideSource struct {
 	key         string
 	cells       string // Its labels in CSV, each before a comma.
+	sortKey     string // Its labels without quoting, separated by NUL.
 	series      []spooledSeries
 	cursorBytes int // The memory to merge them.
 }
@@ -84,9 +86,9 @@ func (w *wideWriter) beginSeries(series *query.Series) error {
 		if err := w.table.spreadLabels(w.labelValues, &query.Series{Key: series.Key}); err != nil {
 			return err
 		}
-		w.source = &wideSource{key: string(series.Key), cells: string(appendCSVCells(nil, w.labelValues))}
+		w.source = &wideSource{key: string(series.Key), cells: string(appendCSVCells(nil, w.labelValues)), sortKey: string(bytes.Join(w.labelValues, []byte{0}))}
 		w.sources, w.sourcesByKey[w.source.key] = append(w.sources, w.source), w.source
-		growthBytes += entryOverheadBytes + len(w.source.key) + len(w.source.cells)
+		growthBytes += entryOverheadBytes + len(w.source.key) + len(w.source.cells) + len(w.source.sortKey)
 	}
 	if w.field = w.fieldsByName[string(series.Name)]; w.field == nil {
 		w.field = &wideField{name: string(series.Name), cell: string(AppendCSVText(nil, series.Name))}
@@ -134,7 +136,7 @@ func (w *wideWriter) recordTypes(columns []codec.Column, column int) {
 func (w *wideWriter) Finish() error {
 	var encoder wideEncoder
 	err := w.table.Resources.RunPaced(func() (err error) {
-		slices.SortFunc(w.sources, func(first, second *wideSource) int { return strings.Compare(first.cells, second.cells) })
+		slices.SortFunc(w.sources, func(first, second *wideSource) int { return strings.Compare(first.sortKey, second.sortKey) })
 		slices.SortFunc(w.fields, func(first, second *wideField) int { return strings.Compare(first.cell, second.cell) })
 		for index, field := range w.fields {
 			field.index = index

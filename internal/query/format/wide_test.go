@@ -31,6 +31,8 @@ func TestWideCSV(t *testing.T) {
 		{measured, []testSeries{{"t1", "turbine", []int64{0}, [][]any{{"on"}}}, {"t1", "timestamp", []int64{0}, [][]any{{true}}}},
 			"label:turbine,_measurement,timestamp,field:timestamp,turbine\nt1,,0,true,on\n"},
 		{measured, []testSeries{{"t1", "p", []int64{0}, [][]any{{1e15}}}}, "turbine,_measurement,timestamp,p,_types\nt1,,0,1000000000000000,float\n"},
+		{Table{}, []testSeries{{"a,b", "p", []int64{0}, [][]any{{1.0}}}, {"WTG 1", "p", []int64{0}, [][]any{{2.0}}}, {"WTG", "p", []int64{0}, [][]any{{3.0}}}},
+			"turbine,timestamp,p,_types\nWTG,0,3,float\nWTG 1,0,2,float\n\"a,b\",0,1,float\n"},
 		{measured, nil, "turbine,_measurement,timestamp\n"},
 		{Table{}, []testSeries{{"t1", "p", []int64{0}, [][]any{{1.0}}}}, "turbine,timestamp,p,_types\nt1,0,1,float\n"},
 		{Table{Columns: []Column{{Name: "min"}, {Name: "max"}}}, []testSeries{{"", "p", []int64{0, 1}, [][]any{{nil, nil}, {int64(4), nil}}}, {"", "a,b", []int64{0}, [][]any{{1.0}, {2.0}}}},
