@@ -38,3 +38,25 @@ Left: a series whose first reading arrives while the deletion is being resolved,
 ## PromQL below the floor
 
 Three read paths clamped their range to the floor, which is right for the native `readings` and wrong under any function. They now refuse. The test accepts the engine's answer on all readings or a refusal, so it stays valid as rollups answer more.
+
+## Planted bugs in the feed, import and the console
+
+`TestEveryWayToAnAnswerAgrees` only asks queries, so it cannot find a bug in these three. Directed tests do:
+
+| Planted bug | Test that fails |
+|---|---|
+| The feed's reach omits the lookback of a condition | `TestFeedListsTheBucketsWithinMaxGap` |
+| The feed ignores a rebuild of the directory that its node knows | `TestFeedSendsADeletionOfAShardThatTheDirectoryHasForgotten` |
+| It ignores a rebuild that only a shard reports | `TestFeedLearnsOfARebuildFromAShard`. The two earlier tests of rebuilt directories missed it, so this one was added |
+| `import` ignores a file that changes under it | `TestFileThatChangesBetweenPassesIsAnError` |
+| It reads the ends of events in UTC | `TestEventEndKeepsTheZoneAndDateOrderOfItsFile` |
+| Its checkpoint ignores the file's content | `TestFileWithTheSameSizeAndTimeStartsANewImport` |
+| The console always uses a gap of 10 minutes | `TestConsoleDefaultsDoNotMislead` |
+| It merges the turbines of two farms by name | `TestConsoleDefaultsDoNotMislead` |
+
+The first five are in `answer_mutants_test.go`. The tests of the last three run the executable, so those were planted once, with `go build -overlay` and `SENSORLOG_TEST_BINARY`.
+
+## Examined and left
+
+- An ended series stays in `silent_for`. Its marker is the one that Prometheus sends for a failed target, so omitting it would hide exactly the sensors that the list is for.
+- `readings` below the readings floor returns what is retained, as the table in the manual says. Each row is right by itself, and an export, whose file stands for its range, refuses such a `--start`.

@@ -57,6 +57,26 @@ func TestFeedSendsADeletionOfAShardThatTheDirectoryHasForgotten(t *testing.T) {
 	subscriber.requireEvents(t, cluster.Services[0])
 }
 
+func TestFeedLearnsOfARebuildFromAShard(t *testing.T) {
+	router := &fixedRouter{} // It stays in the epoch before the rebuild.
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 2, WrapRouter: func(wrapped fanout.Router) fanout.Router {
+		router.Router = wrapped
+		return router
+	}})
+	key, power := querytest.MakeKey("turbine", "t1"), row.NamedField{Name: "power", Value: row.IntValue(1)}
+	subscriber := newFeedCopy(t, query.CursorSnapshot, `{turbine="t1"}`)
+	subscriber.requireEvents(t, cluster.Services[0])
+	storedCursor := subscriber.Cursor
+	cluster.WriteToShard(1, 0, key, 1, power)
+	router.shards = []topology.ShardID{1}
+	subscriber.requireEvents(t, cluster.Services[0], "t1/power 1 = 1i")
+
+	cluster.Delete("power", row.AllTime)
+	cluster.WriteToShard(0, 1, key, 2, power)
+	router.shards, subscriber.Cursor = []topology.ShardID{0}, storedCursor
+	subscriber.requireEvents(t, cluster.Services[0], "deletion of t1/power", "t1/power 2 = 1i")
+}
+
 func TestShardWithoutFloorsDelaysTheFloorOnlyIfItHasOlderData(t *testing.T) {
 	for day, expected := range map[int64][]string{0: {"floor 50"}, 60: {"floor 50"}, 10: nil} {
 		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 2})

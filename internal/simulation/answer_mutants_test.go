@@ -2,7 +2,7 @@ package simulation
 
 const equivalenceTest = "api/httpapi.TestEveryWayToAnAnswerAgrees"
 
-// answerMutants each make the answer to a query depend on the way in which it is asked.
+// answerMutants each make the answer to a query depend on the way in which it is asked, or make the feed or an import incomplete or wrong.
 var answerMutants = []mutant{
 	{"answer of a held snapshot comes from a later window", equivalenceTest, false, []substitution{
 		{"query/exec/aggregator.go", " && !task.isHeld", ""},
@@ -30,5 +30,20 @@ var answerMutants = []mutant{
 	}},
 	{"answer of InfluxQL ends at a staleness marker", equivalenceTest, false, []substitution{
 		{"api/influxapi/latest.go", "case timestamp > times.Min:", "case false:"},
+	}},
+	{"feed omits the lookback of a condition", "query.TestFeedListsTheBucketsWithinMaxGap", false, []substitution{
+		{"query/aggregate/reach.go", "NewJoiner(&widest.aggregation, nil).AddLookback(widest.addMargins(row.TimeRange{}))", "widest.addMargins(row.TimeRange{})"},
+	}},
+	{"feed ignores a rebuild of the directory", "query.TestFeedSendsADeletionOfAShardThatTheDirectoryHasForgotten", false, []substitution{
+		{"query/fanout/shards.go", "d.Config.Router.DirectoryEpoch() > p.Feed.DirectoryEpoch", "false"},
+	}},
+	{"feed ignores a rebuild that only a shard reports", "query.TestFeedLearnsOfARebuildFromAShard", false, []substitution{
+		{"query/feed.go", " || f.seenDirectoryEpoch > f.cursor.directoryEpoch,", ","},
+	}},
+	{"import ignores a file that changes", "tools/importer/reader.TestFileThatChangesBetweenPassesIsAnError", false, []substitution{
+		{"tools/importer/reader/unchanged.go", "info.Size() != in.sizeBytes || !info.ModTime().Equal(in.modifiedAt)", "info == nil"},
+	}},
+	{"import reads the ends of events in UTC", "tools/importer/reader.TestEventEndKeepsTheZoneAndDateOrderOfItsFile", false, []substitution{
+		{"tools/importer/reader/time_fields.go", "timeFormat{zone: p.times.zone, layout: p.times.layout,", "timeFormat{zone: time.UTC, layout: p.times.layout,"},
 	}},
 }

@@ -21,4 +21,4 @@ but a turbine that has stood still since before the floor showed 100% availabili
 
 **Tests.** `TestExpiredReadingThatCouldChangeAnAnalysisIsRefused`, `TestInfluxQLRefusesKeptReadingsWhoseConditionHasExpired`, `TestExportAsksTheShardsOfANodeWithoutAFloor` and `TestLaterSelectorLeavesTheFloorOfASeriesWithAnEarlierString`.
 `TestEveryWayToAnAnswerAgrees` asks nine questions in 29 forms: through each API, twice, whole and split, on a held snapshot, and on three states of retention with three maps each.
-It finds each of the nine bugs in `answer_mutants_test.go`. The earlier random tests varied histories and faults, but asked each question in one way.
+It finds each of the nine bugs of queries in `answer_mutants_test.go`; [other tests](../complete-answers.md#planted-bugs-in-the-feed-import-and-the-console) cover the feed, import and the console. The earlier random tests varied histories and faults, but asked each question in one way.
