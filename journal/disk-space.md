@@ -141,7 +141,8 @@ followers, both at once, whenever the commit of a large batch took over 300 ms. 
 | 512, 128, 128 | 12 | 2.6 on both small disks | 21.6 |
 | 128, 128, 128 | 12 before, 3 after | 2.6 on all | 15.7 |
 
-All of eight runs of the final rule ended `healthy`.
+All of eight runs of the final rule ended `healthy`. In four later ones, one on five nodes, the read, the backup, the deletion and the write succeeded too.
+But in one of those, with disks of 512, 128 and 128 MiB, a disk briefly had only 2.8 MiB beside its ballast, for a reason that was not found. In another, a disk of 96 MiB beside two of 400 still left the cluster `degraded` 12 s after the deletion.
 
 **Cost.** Large batches stop earlier: disks of 128 MiB took 24 to 60 instead of 72 MiB in batches of 12 MiB.
 Thousands of readings per server CPU second on three nodes, alternately, beside other work. No write got 503, and the noise is as large as the differences:
