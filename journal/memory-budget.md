@@ -109,3 +109,23 @@ The position of a pass in a column now follows from the column's presence set, w
 | Merge, `narrow` | 69, 80, 75 | 72, 88, 71 |
 | Flush, `fleet` | 14.5, 23.4, 23.1 | 16.1, 20.8, 20.5 |
 | Flush, `narrow` | 107, 148, 146 | 136, 154, 162 |
+
+That table is from before blocks above 1 MiB were read in parts, which costs each of them one more read of 32 KiB and was not timed.
+
+## Earlier fixes under a hard cap, and at ten times the size
+
+Six reproductions ran again on real nodes, on four shared cores, one run each. A sampler read each node's anonymous memory every 20 ms. At the original size it would have killed a node at the limit plus 3% and 12 MiB,
+and at the larger size at three times that, so that a failure leaves a profile. The limit is 256 MiB, and so the cap 276, except 512 and 539 for the scoped query. Each cell has the peaks in MiB: anonymous, then resident.
+
+| Case | Original size | Larger input | Peaks |
+|---|---|---|---|
+| A query with a scope of 100 selectors | 71, 103 | A pattern of 220 KB | 148, 180, with [503 for good](bugs/query-is-refused-for-its-own-patterns.md); now 46, 84 with 422 |
+| | | 40 of the original queries at once | 107, 142; 35 got 503 |
+| Tokens with long scopes | 195, 228 | 250,000 requests, stopped after 10 minutes | Resident 236. Each refusal sums the table, so the node used two cores |
+| Catch-up by entries | 212, 249 | 5,000 MiB of entries, with strings that compress | 223, 255 |
+| Refused turbines | 206, 240 | 20 million lines | 225, 259 |
+| A rollup update of many series | 110, 143 | 30 days far apart, not 3 | 111, 144 |
+| Stalled readers of `latest` | 208, 244 | 2,000 clients | 213, 252 |
+| | | 3,000 strings per source | [Killed at 824](bugs/latest-row-of-large-strings-exceeds-the-memory-limit.md); now 171, 204 |
+
+The last case first passed and later failed, during its writes. Whether a merge starts depends on a segment's hash, and [that merge](bugs/wide-blocks-exceed-the-memory-limit.md) took 490 MiB. So one passing run says little about background jobs.

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/codec"
@@ -11,7 +12,20 @@ import (
 
 // No limit ends a block within one timestamp.
 func TestLargeBlockIsReadInPartsThatBufferOnlyTheirColumns(t *testing.T) {
-	const fieldCount, fieldStep = 300_000, 3
+	t.Run("many fields", func(t *testing.T) {
+		requireReadInParts(t, 300_000, func(index int) row.Value { return row.IntValue(int64(index)) })
+	})
+	t.Run("long strings", func(t *testing.T) {
+		requireReadInParts(t, 300, func(index int) row.Value {
+			text := make([]byte, 32_000)
+			_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8)}).Read(text) // It never fails.
+			return row.StringValue(text)
+		})
+	})
+}
+
+func requireReadInParts(t *testing.T, fieldCount int, makeValue func(index int) row.Value) {
+	const fieldStep = 3
 	fileSystem := memfs.New()
 	output, err := fileSystem.Create("/test.segment")
 	requireNoError(t, err)
@@ -21,7 +35,7 @@ func TestLargeBlockIsReadInPartsThatBufferOnlyTheirColumns(t *testing.T) {
 	writer.BeginBlock([]int64{7})
 	for index := range fieldCount {
 		var values codec.Column
-		values.Append(row.IntValue(int64(index)))
+		values.Append(makeValue(index))
 		writer.WriteColumn(row.FieldIndex(index*fieldStep), &values, nil)
 	}
 	writer.EndBlock()
@@ -38,8 +52,8 @@ func TestLargeBlockIsReadInPartsThatBufferOnlyTheirColumns(t *testing.T) {
 	for index == 0 || !block.NextColumns.IsZero() {
 		requireNoError(t, reader.ReadColumns(&block, entries[0].data, block.NextColumns, MaxLoadedColumns))
 		for _, column := range block.Columns {
-			if actual := column.Values.Value(0); int(column.Field) != index*fieldStep || !actual.Equal(row.IntValue(int64(index))) {
-				t.Fatalf("column %d has field %d and value %v, expected %d and %d", index, column.Field, actual, index*fieldStep, index)
+			if actual := column.Values.Value(0); int(column.Field) != index*fieldStep || !actual.Equal(makeValue(index)) {
+				t.Fatalf("column %d has field %d or another value, expected field %d", index, column.Field, index*fieldStep)
 			}
 			index++
 		}

@@ -150,12 +150,13 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 // ReadColumnRange is ReadColumnSet without the columns before firstField. It reads the header from *start on, which must be zero or
 // the result of a call for the same block without a greater firstField, and advances *start past the omitted entries.
 func (r *Reader) ReadColumnRange(dst *ColumnSet, extent Extent, start *HeaderPosition, firstField, lastField row.FieldIndex) error {
-	_, err := r.readColumnEntries(dst, extent, start, firstField, lastField, math.MaxInt)
+	_, err := r.readColumnEntries(dst, extent, start, firstField, lastField, math.MaxInt, math.MaxInt64)
 	return err
 }
 
-// readColumnEntries is ReadColumnRange for at most maxCount columns. It returns the position after them, or zero if it has read all.
-func (r *Reader) readColumnEntries(dst *ColumnSet, extent Extent, start *HeaderPosition, firstField, lastField row.FieldIndex, maxCount int,
+// readColumnEntries is ReadColumnRange for at most maxCount columns, the last of which starts within maxBytes of the first.
+// It returns the position after them, or zero if it has read all.
+func (r *Reader) readColumnEntries(dst *ColumnSet, extent Extent, start *HeaderPosition, firstField, lastField row.FieldIndex, maxCount int, maxBytes int64,
 ) (next HeaderPosition, err error) {
 	// One read should fetch a small block up to the last column needed, if columns have a typical size.
 	prefix := Extent{Offset: extent.Offset, Length: min(extent.Length, headerGuessBytes+(int64(lastField)+1)*columnGuessBytes)}
@@ -194,7 +195,7 @@ func (r *Reader) readColumnEntries(dst *ColumnSet, extent Extent, start *HeaderP
 	entries := dst.entries[:0]
 	field, end := start.field, start.columnOffset
 	for ; parser.remaining() > 0 && end <= extent.end() && field <= int64(lastField); field++ {
-		if len(entries) == maxCount {
+		if len(entries) == maxCount || end-start.columnOffset >= maxBytes {
 			next = HeaderPosition{entryOffset: entriesOffset + int64(parser.offset), columnOffset: end, field: field}
 			break
 		}

@@ -19,6 +19,8 @@ const (
 	maxKeptSharedRows = 1024
 	// Of an intact local block above maxBufferedBlockBytes, OpenColumns reads only the columns that it opens.
 	maxBufferedBlockBytes = 1 << 20
+	// Only a large row takes a block past maxRegularBlockBytes. OpenColumns then opens about maxOpenedBytes at a time.
+	maxRegularBlockBytes, maxOpenedBytes = 3 << 20, 512 << 10
 )
 
 // Decoder holds the scratch memory of decoding. Readers on one goroutine may share it.
@@ -289,7 +291,8 @@ func (r *Reader) DecodeColumn(column *Column) error {
 }
 
 // OpenColumns replaces the contents of dst with all timestamps of the block at extent, and with up to maxCount of its columns from
-// start on, which is zero or an earlier Block.NextColumns. The result is not modified, and only Block.LocateValues reads its positions.
+// start on, which is zero or an earlier Block.NextColumns. A maxCount of math.MaxInt opens all of them.
+// The result is not modified, and only Block.LocateValues reads its positions.
 // The numbers and repeated strings stay in Column.Encoded, which is valid until the reader reads other columns.
 func (r *Reader) OpenColumns(dst *Block, extent Extent, start HeaderPosition, maxCount int) (err error) {
 	dst.Reset()
@@ -302,8 +305,11 @@ func (r *Reader) OpenColumns(dst *Block, extent Extent, start HeaderPosition, ma
 		}
 		prefetch.Slice(whole[:min(len(whole), scanReadaheadBytes)])
 	}
-	block := &r.decoder.columnSet
-	if dst.NextColumns, err = r.readColumnEntries(block, extent, &start, 0, math.MaxUint32, maxCount); err != nil {
+	block, maxBytes := &r.decoder.columnSet, int64(math.MaxInt64)
+	if extent.Length > maxRegularBlockBytes && maxCount != math.MaxInt {
+		maxBytes = maxOpenedBytes
+	}
+	if dst.NextColumns, err = r.readColumnEntries(block, extent, &start, 0, math.MaxUint32, maxCount, maxBytes); err != nil {
 		return err
 	}
 	if err := r.openLists(dst, block); err != nil {
