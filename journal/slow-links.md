@@ -105,7 +105,9 @@ Both were found by reading, and have unit tests only.
 
 - Until a client has measured its link, a batch of 480 kB or more waits for an earlier one of that size: up to 4 s for a failed shard, or `RequestTimeout` for a silent connection. With a `RequestTimeout` below 16 s, the 4 s count as a slow link.
 - After a large attempt has timed out, the next one waits longer by its size at 256 kbit/s. With a `RequestTimeout` of 5 s, a second silent connection delayed its batch by 46 s.
-- A backlog of small batches shares the link with a large one, which can then time out behind a proxy that buffers. In simulated time at 2 Mbit/s, 1 MiB among 100 batches of 200 kB was unfinished after a minute.
+- A backlog of small batches shares the link with a large one, which can then time out behind a proxy that buffers. In simulated time at 2 Mbit/s, 1 MiB among 100 batches of 200 kB took 104 s and one timeout.
+  Admitting only one later attempt beside a larger one that has run for 15 s gave 41 s and no timeout. But behind a buffer, a silent connection looks the same: beside one, 300 small batches with a round trip of 100 ms took 30 s instead of 2 s.
+  That attempt was discarded. A fix needs evidence of the upload's progress from the node.
 - At 256 kbit/s, catch-up gets half of the link. The rest is a constant 120 kbit/s in both directions together, probably the heartbeats of 25 groups with their TCP overhead.
 - An entry is not divided. While one takes over 15 s, its follower hears no heartbeat, and the shards that need that follower hold an election. The entry still arrives once.
 - A link that slows down at once still has its earlier window in transit, up to 24 MiB. Forwarded writes have no window.
