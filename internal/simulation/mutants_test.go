@@ -249,7 +249,7 @@ var mutants = []mutant{
 		{"replication/consensus/recovery.go", " || r.IsMajorityLost() || r.needsPlacement() {", " || r.needsPlacement() {"},
 		{"replication/consensus/placement.go", " && !r.IsMajorityLost()", ""},
 	}},
-	{"first election needs only a majority", "replication/consensus.TestFirstElectionNeedsEveryFounder", true, []substitution{
+	{"first election needs only a majority before format 7", "replication/consensus.TestFirstElectionNeedsEveryFounder", false, []substitution{
 		{"replication/consensus/election.go", "if r.awaitsEveryFounder() {", "if false {"},
 	}},
 	{"a founder in term 0 proves that there was no election", "replication/consensus.TestFounderThatMissedTheFirstElectionFoundsNoSecondHistory", false, []substitution{
