@@ -66,3 +66,17 @@ Otherwise one run per row. Three of those 4 seconds came long after the depositi
 
 **Left.** A slow leader of a shard without writes stays, since its followers do not know that their disks work. So does one whose frames each take over 200 ms to arrive.
 A node's own requests are as slow as the node. Nothing was measured on separate machines.
+
+## Overload after the rules for slow votes, flushes and links
+
+The rules for [slow votes](bugs/no-election-beside-slow-voter.md), [slow flushes](bugs/slow-flushes-keep-leadership.md), [isolation](bugs/cut-off-node-holds-writes.md) and [entries](slow-links.md#entries) must not act on a mere overload. Both versions ran side by side on a busy machine:
+
+| Load | Before | After |
+|---|---|---|
+| Nine nodes on one core, burst to 12 M/s: new leaders | 28; 43; 26 | 0; 2; 21 |
+| The same: M readings/s 25 to 34 s after the burst | 3.9; 3.4; 4.5 | 3.5; 2.7; 4.6 |
+| Three nodes of 512 MiB on one core, 9 M/s for 30 s: new leaders, 503s, M readings | 0, 5,405, 107 | 0, 4,641, 109 |
+| The same with 128 MiB, where both collapse | 0, 7,776, 8; 0, 7,630, 2 | 0, 19,888, 6; 0, 13,068, 6 |
+
+No run logged a handover for flushes. In the third burst and the run with 512 MiB, a build that logged full windows found them only at their initial size. The cause of the additional 503s with 128 MiB was not found.
+A backlog of 134 MB took 96% of a link of 100 Mbit/s.
