@@ -157,9 +157,8 @@ func (s *Server) evictConnections() {
 		isPaused := now.Sub(time.Unix(0, current.usage.pauseStart.Load())) < maxReadPause
 		wait := now.Sub(time.Unix(0, current.usage.waitStart.Load()))
 		sizeBytes := current.usage.readSizeBytes()
-		// With unread input the connection waits for a thread, not for its client.
 		if current.usage.busyCount.Load() == 0 &&
-			(sizeBytes > s.connectionBytes+largeHeaderBytes || wait >= minEvictedWait && !isPaused && !current.findTCPSocket().HasUnreadInput()) {
+			(sizeBytes > s.connectionBytes+largeHeaderBytes || wait >= minEvictedWait && !isPaused && current.isWaitingForClient()) {
 			candidates = append(candidates, candidate{current, float64(sizeBytes) * max(wait, minEvictedWait).Seconds()})
 		} else if stall := current.findTCPSocket().MeasureWriteStall(now); stall >= minEvictedStall {
 			candidates = append(candidates, candidate{current, -1 / stall.Seconds()}) // These go last.
@@ -176,11 +175,18 @@ func (s *Server) evictConnections() {
 	s.nextEviction = now.Add(sweepInterval) // Another search would find no more.
 }
 
+// isWaitingForClient is false for a connection that waits for a thread: it has input in the kernel, or in the buffers of TLS or of its reader.
+func (c *connection) isWaitingForClient() bool {
+	socket := c.findTCPSocket()
+	return socket.IsAwaitingInput() && !socket.HasUnreadInput()
+}
+
 // tcpSocket is a poller.Socket, or the wrapper below TLS.
 type tcpSocket interface {
 	net.Conn
 	MeasureWriteStall(now time.Time) time.Duration
 	IsClosedByPeer() bool
+	IsAwaitingInput() bool
 	HasUnreadInput() bool
 }
 

@@ -212,4 +212,11 @@ func TestConnectionWhoseRequestIsNotReadYetIsNotEvicted(t *testing.T) {
 	if server.evictConnections(); waiting.usage.readSizeBytes() == 0 {
 		t.Error("the connection was evicted")
 	}
+	if _, err := waiting.reader.Peek(len(plainRequest)); err != nil {
+		t.Fatal(err)
+	}
+	server.nextEviction = time.Time{}
+	if server.evictConnections(); waiting.usage.readSizeBytes() == 0 {
+		t.Error("the connection was evicted with its request in its buffer")
+	}
 }

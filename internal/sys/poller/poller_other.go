@@ -44,6 +44,9 @@ func (s *Socket) MeasureWriteStall(time.Time) time.Duration { return 0 }
 // IsClosedByPeer detects no disconnect.
 func (s *Socket) IsClosedByPeer() bool { return false }
 
+// IsAwaitingInput assumes that a read is blocked.
+func (s *Socket) IsAwaitingInput() bool { return true }
+
 // HasUnreadInput detects no input.
 func (s *Socket) HasUnreadInput() bool { return false }
 

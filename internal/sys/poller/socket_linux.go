@@ -41,6 +41,8 @@ type Socket struct {
 	waitCount int64
 	// hasSmallSendBuffer is set by limitSendBuffer. write.mutex guards it.
 	hasSmallSendBuffer bool
+	// isWaiting is set while AwaitInput blocks.
+	isWaiting atomic.Bool
 	// hasEnded means that an event has reported the end of the input, which a short read may precede.
 	hasEnded atomic.Bool
 	// burstBytes counts the bytes read since the last write, or the last wait for more.
@@ -175,7 +177,9 @@ func (s *Socket) AwaitInput() {
 		isUrgent := isBulk || s.waitCount <= handshakeWaitCount
 		_ = s.setImmediate(readEvents, isUrgent && s.loop.isDeferring.Load()) // The next interval reports the event in any case.
 	}
+	s.isWaiting.Store(true)
 	<-s.read.ready
+	s.isWaiting.Store(false)
 	s.isDrained = false
 }
 
@@ -273,6 +277,9 @@ func (s *Socket) MeasureWriteStall(now time.Time) time.Duration {
 
 // IsClosedByPeer reports whether the kernel has received the end of the input or a reset, even behind unread data.
 func (s *Socket) IsClosedByPeer() bool { return s.hasEvent(unix.POLLRDHUP) }
+
+// IsAwaitingInput reports whether a read is blocked, so that the reader has consumed its own buffers too.
+func (s *Socket) IsAwaitingInput() bool { return s.isWaiting.Load() }
 
 // HasUnreadInput reports whether a read would return at once.
 func (s *Socket) HasUnreadInput() bool { return s.hasEvent(unix.POLLIN) }
