@@ -95,3 +95,10 @@ A panel of a turbine takes 48 ms at the median in seconds 5 to 20, and reaches 1
 - The first start of the partition's run was refused by `bench`, because the bursts had written data five minutes ahead. Its fault was canceled before it began.
 - The generators' URLs were sorted by zone, which is the worst order for a failed zone.
 - These runs had no profiles, and no timestamps inside a write.
+
+## Questions for 1,000 machines
+
+Joint memberships, the first election by a majority and the refusals of an isolated node have since changed how a large cluster forms and fails.
+
+1. Do about 1,000 machines form, and carry the load of question 4 to a completed data check?
+2. Does a zone that is cut off from its peers still hold writes for 33 s?

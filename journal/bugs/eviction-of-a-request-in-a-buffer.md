@@ -6,7 +6,9 @@
 
 **Cause.** A connection counted as waiting for its client if the kernel had no input for it. Under overload, a request also waits for a thread in the buffers of TLS and of the reader.
 
-**Fix.** It must also be blocked in the socket's read. Alternating runs lost 21, 32 and 1 such writes before, and none after. In the last pair, 5,360 batches were stored before and 4,194 after, on a busy host.
+**Fix.** It must also be blocked in the socket's read. Alternating runs lost 21, 32 and 1 such writes before, and none after.
+
+**Cost.** In those runs, on a busy host, 3,879, 3,536 and 5,360 batches were stored before, and 2,638, 3,021 and 4,194 after. So that overload may have a fifth less goodput. The cause was not isolated.
 
 Counting only the time that is spent in that read was not built. It would add two clock readings to every wait of every socket.
 
