@@ -78,5 +78,5 @@ The rules for [slow votes](bugs/no-election-beside-slow-voter.md), [slow flushes
 | Three nodes of 512 MiB on one core, 9 M/s for 30 s: new leaders, 503s, M readings | 0, 5,405, 107 | 0, 4,641, 109 |
 | The same with 128 MiB, where both collapse | 0, 7,776, 8; 0, 7,630, 2 | 0, 19,888, 6; 0, 13,068, 6 |
 
-No run logged a handover for flushes. In the third burst and the run with 512 MiB, a build that logged full windows found them only at their initial size. The cause of the additional 503s with 128 MiB was not found.
+No run logged a handover for flushes. In the third burst and the run with 512 MiB, a build that logged full windows found them only at their initial size. A third run with 128 MiB had 7,209 503s, no isolation and no full window beyond the initial one, so the higher counts are probably variance.
 A backlog of 134 MB took 96% of a link of 100 Mbit/s.
