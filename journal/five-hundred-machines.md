@@ -96,9 +96,17 @@ A panel of a turbine takes 48 ms at the median in seconds 5 to 20, and reaches 1
 - The generators' URLs were sorted by zone, which is the worst order for a failed zone.
 - These runs had no profiles, and no timestamps inside a write.
 
-## Questions for 1,000 machines
+## Zone failures on 120 machines
 
-Joint memberships, the first election by a majority and the refusals of an isolated node have since changed how a large cluster forms and fails.
+Joint memberships, the first election by a majority and the refusals of an isolated node then changed how a large cluster forms and fails. A second request for 1,000 machines was refused like the first.
+So one run of 22a438b6 on 120 one-core machines asked whether a cut-off zone still holds writes, and whether moves survive the loss of their zone.
 
-1. Do about 1,000 machines form, and carry the load of question 4 to a completed data check?
-2. Does a zone that is cut off from its peers still hold writes for 33 s?
+The load was 4.1 M readings/s with a burst to 10.2, and 1,000 dashboards. One zone was cut off from its peers for 25 s. Then 12 nodes of another zone were drained, and that zone was cut off 2 s later, for 20 s. Last, four machines lost power.
+
+- The cluster was ready after 1.9 s at the median, and 2.6 s on the last machine.
+- Refused writes took 0.23 s at the median, and 3.7 s at the p99. Before, nearly all took 3.7 s.
+- All 12 drains ended with success within 11 s, during the cut. The cluster ended healthy, and `verify` found equal replicas.
+- The first generator's data check found no mismatch in 282 million readings.
+- 9% of its panels failed. Cut-off nodes still hold a query for up to 11 s, and then often call it an overload.
+
+**Mistake.** The machines were returned before the generators' files had been fetched. So the latency of acknowledged writes, the other two generators' checks, and the zones to which the drained replicas went are unknown.
