@@ -8,7 +8,7 @@ On a single node, any confirmed change of a period or a selector did the same.
 **Cause.** The agreed time came from the metadata group's nodes, of which one was left. Every `--confirm` counted as a confirmation of the clock.
 
 **Fix.** If the group has one node, all nodes that answer take its place. If no second one answers, the floors follow the measured running time, as on a [single node](single-node-clock-jump.md), and no command overrides that.
-The group's nodes store the agreed time for this case. A relative deletion uses the same time. On a single node, only a `retention set --confirm` without a change confirms the clock.
+The group's nodes store the agreed time for this case. A relative deletion has [a stricter rule](relative-deletion-confirms-own-clock.md). On a single node, only a `retention set --confirm` without a change confirms the clock.
 [retention-floors.md](../retention-floors.md#one-clock) has the options.
 
 **Cost.** On each node of the metadata group, one reading of the clocks and one synced write every 10 minutes. Nothing on the path of a write or a query.

@@ -33,6 +33,8 @@ type clusterTime struct {
 	source clockSource
 	// isTrusted means that now needs no comparison with the measured running time.
 	isTrusted bool
+	// isPrecise means that a majority of the clocks is within maxDeletionClockError of now.
+	isPrecise bool
 	// delay is a delayError if now is the measured running time, because the clock is ahead of that.
 	delay error
 }
@@ -65,7 +67,9 @@ func (s *Service) readAgreedTime(ctx context.Context) (clusterTime, error) {
 	majority := clockCount/2 + 1
 	for first := len(clocks) - majority; first >= 0; first-- {
 		if clocks[first+majority-1].Sub(clocks[first]) <= maxClockSkew {
-			return clusterTime{now: clocks[first], source: source, isTrusted: source == severalClocks}, nil
+			now := clocks[first]
+			nearClocks := slices.DeleteFunc(clocks, func(other time.Time) bool { return other.Sub(now).Abs() > maxDeletionClockError })
+			return clusterTime{now: now, source: source, isTrusted: source == severalClocks, isPrecise: len(nearClocks) >= majority}, nil
 		}
 	}
 	err := fmt.Errorf("retention needs %d of the metadata group's %d clocks to agree within %v, but the reachable ones show %v",
@@ -88,10 +92,27 @@ func (s *Service) readRemovalTime(ctx context.Context, current settings, trustsS
 	if err != nil {
 		return clusterTime{}, err
 	}
-	if lead := agreed.now.Sub(measured); lead > maxClockSkew {
-		agreed.now, agreed.delay = measured, delayError{lead, agreed.source}
+	if lead := agreed.now.Sub(measured.Time); lead > maxClockSkew {
+		agreed.now, agreed.delay = measured.Time, delayError{lead, agreed.source}
 	}
 	return agreed, nil
+}
+
+// readPreciseTime returns a time that is neither ahead nor behind by more than maxDeletionClockError.
+// An isolatedNode cannot confirm its own clock, so it has only the measured running time.
+func (s *Service) readPreciseTime(ctx context.Context) (time.Time, error) {
+	agreed, err := s.readAgreedTime(ctx)
+	if err == nil && !agreed.isPrecise {
+		err = fmt.Errorf("no majority of the metadata group's clocks agrees within %v", maxDeletionClockError)
+	}
+	if err != nil || agreed.source != isolatedNode {
+		return agreed.now, err
+	}
+	measured, err := s.clock.measureTime(time.Time{})
+	if err == nil && !measured.IsPrecise {
+		err = fmt.Errorf("only one node's clock answers, and no other has agreed with it within %v since the machine booted; start a second node", maxDeletionClockError)
+	}
+	return measured.Time, err
 }
 
 // runTimeRecording calls recordAgreedTime until ctx ends, also without retention, which may be set only after a forced recovery.
@@ -115,7 +136,7 @@ func (s *Service) recordAgreedTime(ctx context.Context) (isRecorded bool) {
 	}
 	agreed, _ := s.readAgreedTime(ctx) // advanceFloors reports the error.
 	if agreed.isTrusted {
-		s.logClockError(s.clock.trust(agreed.now))
+		s.logClockError(s.clock.trust(agreed))
 	}
 	return agreed.isTrusted
 }

@@ -26,27 +26,29 @@ type clockReading struct {
 	Time   time.Time     `json:"time"`
 	BootID string        `json:"boot_id"`
 	Uptime time.Duration `json:"uptime_ns"`
+	// IsPrecise means that Time is also an upper bound, within maxDeletionClockError: several clocks agreed that closely in this boot.
+	IsPrecise bool `json:"is_precise,omitempty"`
 }
 
-// trust takes wall as right.
-func (w *clockWatch) trust(wall time.Time) error {
+// trust takes agreed as right.
+func (w *clockWatch) trust(agreed clusterTime) error {
 	bootID, uptime, err := w.config.ReadUptime()
 	if err != nil {
 		return err
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.trusted = clockReading{wall, bootID, uptime}
+	w.trusted = clockReading{agreed.now, bootID, uptime, agreed.isPrecise && agreed.source == severalClocks}
 	return w.writeFile()
 }
 
 // measureTime returns a lower bound of the true time. Without a stored reading, it starts from initial, and fails if that is zero.
-func (w *clockWatch) measureTime(initial time.Time) (time.Time, error) {
+func (w *clockWatch) measureTime(initial time.Time) (clockReading, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	bootID, uptime, err := w.config.ReadUptime()
 	if err != nil {
-		return time.Time{}, fmt.Errorf("retention is suspended: reading the uptime: %w", err)
+		return clockReading{}, fmt.Errorf("retention is suspended: reading the uptime: %w", err)
 	}
 	if w.trusted.Time.IsZero() {
 		encoded, err := vfs.ReadFile(w.config.FS, w.config.ClockPath)
@@ -55,14 +57,16 @@ func (w *clockWatch) measureTime(initial time.Time) (time.Time, error) {
 		}
 	}
 	if w.trusted.Time.IsZero() {
-		return time.Time{}, errors.New("only one node's clock answers, and no earlier time is stored to compare it with; start a second node")
+		return clockReading{}, errors.New("only one node's clock answers, and no earlier time is stored to compare it with; start a second node")
 	}
 	// A container can get a new boot ID while the uptime continues, so the uptime of another boot does not count.
 	if w.trusted.BootID == bootID {
 		w.trusted.Time = w.trusted.Time.Add(uptime - w.trusted.Uptime)
+	} else {
+		w.trusted.IsPrecise = false
 	}
 	w.trusted.BootID, w.trusted.Uptime, w.isUnsaved = bootID, uptime, true
-	return w.trusted.Time, nil
+	return w.trusted, nil
 }
 
 // saveReading keeps the measured running time across a reboot. After a failure, the earlier reading is still a lower bound.

@@ -42,13 +42,13 @@ type Preview struct {
 
 // ConfirmClock fails unless a majority of the metadata group's clocks agrees with now, which has resolved a relative edge of a deletion.
 func (s *Service) ConfirmClock(ctx context.Context, now time.Time) error {
-	agreed, err := s.readRemovalTime(ctx, *s.current.Load(), true)
+	agreed, err := s.readPreciseTime(ctx)
 	if err != nil {
 		return fmt.Errorf("a relative start or end needs the cluster's time, so give absolute ones: %w", err)
 	}
-	if now.Sub(agreed.now).Abs() > maxDeletionClockError {
+	if now.Sub(agreed).Abs() > maxDeletionClockError {
 		return fmt.Errorf("%w: this node's clock shows %s, and the cluster's %s; correct it, or give an absolute start and end",
-			query.ErrInvalid, now.UTC().Format(time.RFC3339), agreed.now.Format(time.RFC3339))
+			query.ErrInvalid, now.UTC().Format(time.RFC3339), agreed.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
@@ -59,7 +59,7 @@ func (s *Service) prepareDeletion(deletion Deletion, nonce *Nonce) (query.Reques
 	if err != nil {
 		return query.Request{}, err
 	}
-	if err := s.current.Load().findGreatestFloors().CheckDeletion(deletion.Range); err != nil {
+	if err := s.current.Load().findWidestFloors().CheckDeletion(deletion.Range); err != nil {
 		return query.Request{}, fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}
 	return query.Request{Selectors: selectors, Range: deletion.Range, MaxSeries: math.MaxInt32}, s.checkNonce(deletion, nonce)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/storage/store/keep"
 )
@@ -221,6 +222,69 @@ func TestFloorsOfSomeShardsAreReportedAndNotLogged(t *testing.T) {
 		}
 		if warning := c.setPeriod(t, 2).Warning; warning != "" {
 			t.Errorf("%s: the warning is %q after the floors have become equal, expected none", name, warning)
+		}
+	}
+}
+
+func TestRelativeDeletionOfTheOnlyVoterNeedsAPreciseMeasuredTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		clockError                           time.Duration
+		isRebooted, isUnrecorded, isAccepted bool
+	}{
+		"correct":                    {isAccepted: true},
+		"30 days behind":             {clockError: -30 * day},
+		"2 minutes behind":           {clockError: -2 * time.Minute},
+		"50 minutes ahead":           {clockError: 50 * time.Minute},
+		"behind by the downtime":     {clockError: -day, isRebooted: true},
+		"behind without stored time": {clockError: -30 * day, isUnrecorded: true},
+	} {
+		c := newTestCluster(t, 3)
+		c.setPeriod(t, 90)
+		c.isolateFirstNode(noon.Add(day + test.clockError))
+		c.uptime += day
+		if test.isRebooted {
+			c.bootID = "second"
+		}
+		if test.isUnrecorded {
+			c.service.config.ClockPath = "/absent"
+		}
+		for range 2 {
+			c.restartProcess()
+			_ = c.service.advanceFloors(t.Context()) // It stores the measured time.
+			if err := c.service.ConfirmClock(t.Context(), c.clocks[0]); (err == nil) != test.isAccepted {
+				t.Errorf("%s: error %v, expected a success: %t", name, err, test.isAccepted)
+			}
+		}
+	}
+}
+
+func TestEarlierOfTwoClocksDoesNotConfirmItself(t *testing.T) {
+	c := newTestCluster(t, 3)
+	behind := noon.Add(-50 * time.Minute)
+	c.clocks = []time.Time{behind, noon, {}}
+	if err := c.service.ConfirmClock(t.Context(), behind); err == nil {
+		t.Error("the clock was confirmed beside one that differs, expected an error")
+	}
+	c.service.recordAgreedTime(t.Context())
+	c.isolateFirstNode(behind)
+	if err := c.service.ConfirmClock(t.Context(), behind); err == nil {
+		t.Error("the clock was confirmed by its own stored time, expected an error")
+	}
+}
+
+func TestRangeOfRollupsCoversThatOfEveryShard(t *testing.T) {
+	computeMidnight := func(offsetDays int) int64 { return noon.Truncate(day).AddDate(0, 0, offsetDays).UnixNano() }
+	least, greatest := store.Floors{Readings: computeMidnight(-4), Rollups: computeMidnight(-30)}, store.Floors{Readings: computeMidnight(-2), Rollups: computeMidnight(-3)}
+	c := newTestCluster(t, 3)
+	c.recoverByForce(EncodeRestoredSettings(least, greatest, "", keep.Declaration{}))
+	if actual, _ := c.service.LoadSettings(); actual != (store.Floors{Readings: greatest.Readings, Rollups: least.Rollups}) {
+		t.Errorf("queries have the floors %+v, expected the readings floor of %+v and the rollups floor of %+v", actual, greatest, least)
+	}
+	for offsetDays, isRefused := range map[int]bool{-31: false, -5: true, -3: true, -2: false} {
+		start := computeMidnight(offsetDays)
+		_, err := c.service.prepareDeletion(Deletion{Selectors: []string{"power"}, Range: row.TimeRange{Min: start, Max: start + int64(time.Hour)}}, nil)
+		if (err != nil) != isRefused {
+			t.Errorf("the deletion of an hour of day %d has the error %v, expected a refusal: %t", offsetDays, err, isRefused)
 		}
 	}
 }

@@ -93,10 +93,10 @@ func NewService(config Config) *Service {
 // ReadingsFloor returns the oldest timestamp that every series retains. It does not depend on this node's clock.
 func (s *Service) ReadingsFloor() int64 { return s.current.Load().findGreatestFloors().Readings }
 
-// LoadSettings returns the greatest floors and the declared directions in this node's cluster map.
+// LoadSettings returns the result of findWidestFloors and the declared directions in this node's cluster map.
 func (s *Service) LoadSettings() (store.Floors, store.Directions) {
 	current := s.current.Load()
-	return current.findGreatestFloors(), current.Directions
+	return current.findWidestFloors(), current.Directions
 }
 
 // ReadingsPeriod returns how long readings are kept, or 0 for forever.
@@ -171,7 +171,7 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 		next = *s.current.Load()
 	}
 	if err == nil && isConfirmed && due.isTrusted {
-		s.logClockError(s.clock.trust(due.now))
+		s.logClockError(s.clock.trust(due))
 	}
 	status := next.describe()
 	if due.delay != nil {

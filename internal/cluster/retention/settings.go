@@ -120,6 +120,11 @@ func (s settings) findGreatestFloors() store.Floors {
 	return store.Floors(segment.Floors(s.Floors).Raise(segment.Floors(s.ShardFloors)))
 }
 
+// findWidestFloors returns the floors between which some shard may have only rollups: the least of rollups, and the greatest of readings.
+func (s settings) findWidestFloors() store.Floors {
+	return store.Floors{Readings: s.findGreatestFloors().Readings, Rollups: s.Floors.Rollups}
+}
+
 // addShardFloors returns settings whose greatest floors are at least logged.
 func (s settings) addShardFloors(logged store.Floors) settings {
 	previous := s.findGreatestFloors()
