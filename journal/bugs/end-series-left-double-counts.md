@@ -34,6 +34,8 @@ The chain was followed only through the tags in `--successor` of the current com
 If no series that differs only in the changed tags has a marker at the time of the change, the command now applies the same evidence to all series of that sensor with the same shard key (`TestEndSeriesEndsAReturningValueAcrossChangesOfOtherTags`).
 The narrow set comes first, so that the three blades of a turbine, which change together, do not make each other ambiguous. Choosing the series with the fewest different tags was rejected: it is a guess, and can pick another turbine.
 
+In another model's 250 random histories, silently wrong results fell from 25 to 0. In 5 the command now exits with 1 although its result is right, because it takes a change of another blade for a possible end.
+
 **Limit.** If the shard key itself changes, the chain is followed only through the tags of the current command. The wider set would be the whole farm.
 
 **Cost.** One request for the cluster's shard key, three more queries per series, and five or more if its successor has earlier readings.

@@ -8,6 +8,8 @@
 
 **Fix.** If the store does not answer, the examination has no result and is repeated. A missing or damaged object still counts as a loss.
 
-**Cost.** Meanwhile, batches with lines below the floor get 503 instead of 400. Each repetition reads the sources before the unreadable one again.
+Another model's test then made one object answer 403 for good. Every batch with any line below the floor got 503, even of a series that is not kept, and so its current lines were never stored. Now only the lines of series under examination wait.
+
+**Cost.** Meanwhile, batches with such lines get 503 instead of 400, for as long as the object is unreadable. `status` names the object, but not that wait. Each repetition reads the sources before the unreadable one again.
 
 **Test.** `TestExaminationWaitsForTheObjectStore`.

@@ -24,8 +24,10 @@ func (b *retentionBarrier) extend(command []byte, index topology.LogIndex) {
 
 // awaitsRetentionChange reports whether an unapplied entry or a due examination decides whether one of rows is expired.
 func (g *group) awaitsRetentionChange(rows []byte) bool {
-	return (g.retention.index > g.core.Applied() || g.store.AwaitsKeepExamination()) &&
-		store.HasRowsBelow(rows, max(g.retention.floor, g.store.ReadingsFloor()))
+	if g.retention.index > g.core.Applied() {
+		return store.HasRowsBelow(rows, max(g.retention.floor, g.store.ReadingsFloor()))
+	}
+	return g.store.AwaitsKeepExamination() && g.store.HasRowsUnderExamination(rows)
 }
 
 // overtakesDeletion reports whether command would raise the readings floor so that a queued deletion is refused.

@@ -26,6 +26,25 @@ func (s *Store) AwaitsKeepExamination() bool {
 	return isDue
 }
 
+// HasRowsUnderExamination reports whether one of the well-formed rows precedes the readings floor, and has a series whose floor may still fall.
+func (s *Store) HasRowsUnderExamination(rows []byte) bool {
+	s.mutex.Lock()
+	rules := s.keep
+	s.mutex.Unlock()
+	for floor := s.ReadingsFloor(); len(rows) > 0; {
+		var encoded row.Row
+		if encoded, rows = row.NextRow(rows); encoded.Timestamp() >= floor {
+			continue
+		}
+		for subject := range iterateRowSeries(s.catalog.Load(), encoded) {
+			if rules.AwaitsExamination(subject.ID) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // ExamineKeptSeries returns the command that finishes the next keep.Examination, or nil if none is due, ctx has ended,
 // or the object store does not answer.
 // A series has lost nothing if it has readings, none of which is a string, and neither a rollup nor a trace of a string below its floor.

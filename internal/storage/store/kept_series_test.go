@@ -256,6 +256,16 @@ func TestExaminationWaitsForTheObjectStore(t *testing.T) {
 	if f.examineKeptSeries() != nil {
 		t.Fatal("the examination has a result during the outage, expected none")
 	}
+	for _, test := range []struct {
+		turbine, field string
+		day            int64
+		expected       bool
+	}{{"t0", "power", 6, true}, {"t0", "power", 10, false}, {"t0", "wind", 6, false}, {"t1", "power", 6, false}} {
+		rows := row.AppendNamedRow(nil, makeSourceKey(test.turbine), test.day*segment.Day, row.NamedField{Name: test.field, Value: row.IntValue(1)})
+		if actual := f.HasRowsUnderExamination(rows); actual != test.expected {
+			t.Errorf("%+v waits for the examination: %t", test, actual)
+		}
+	}
 	r.objects.Hook = nil
 	f.applyCommand(f.examineKeptSeries())
 	f.writeReading("power", 6, row.IntValue(1))

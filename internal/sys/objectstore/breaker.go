@@ -39,6 +39,8 @@ type failure struct {
 	expiryTime time.Time
 	probeTime  time.Time     // The start of the last probe.
 	probeDone  chan struct{} // Nil unless that probe is running.
+	// followsOutage is set for an object that first failed during an outage. Its failure ends with that.
+	followsOutage bool
 	// isPolled is set if that probe has closely followed another, so that the failure is known to be recent.
 	isPolled bool
 }
@@ -116,6 +118,9 @@ func (b *breaker) finish(url string, successCount uint64, err error) {
 
 func (b *breaker) recordLocked(url string, successCount uint64, err error) {
 	if err == nil {
+		if b.outage != nil {
+			maps.DeleteFunc(b.objects, func(_ string, object *failure) bool { return object.followsOutage })
+		}
 		delete(b.objects, url)
 		b.successCount, b.outage = b.successCount+1, nil
 		return
@@ -128,7 +133,7 @@ func (b *breaker) recordLocked(url string, successCount uint64, err error) {
 	if b.objects == nil {
 		b.objects = map[string]*failure{}
 	}
-	b.objects[url] = &failure{cause: err, expiryTime: expiryTime}
+	b.objects[url] = &failure{cause: err, expiryTime: expiryTime, followsOutage: b.outage.isActive()}
 	if b.successCount == successCount && !b.outage.isActive() {
 		b.outage = &failure{cause: err, expiryTime: expiryTime}
 	}

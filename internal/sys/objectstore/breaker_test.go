@@ -33,7 +33,8 @@ func TestBreakerRefusesReadsDuringAnOutage(t *testing.T) {
 		requireAdmission(t, &b, "e", nil, false) // No probe is due.
 		time.Sleep(probeInterval)
 		requireAdmission(t, &b, "e", nil, true)
-		for _, url := range []string{"a", "c", "d"} {
+		requireAdmission(t, &b, "d", io.ErrNoProgress, true) // It has failed only during the outage, so it needs no probe.
+		for _, url := range []string{"a", "c"} {
 			requireAdmission(t, &b, url, nil, true)
 		}
 		b.finish("a", b.successCount, io.ErrNoProgress)

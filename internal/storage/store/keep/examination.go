@@ -28,6 +28,15 @@ func (r *Rules) FindExamination() (_ Examination, isDue bool) {
 	return Examination{}, false
 }
 
+// AwaitsExamination reports whether a due examination may still lower the floor of a series.
+func (r *Rules) AwaitsExamination(id series.ID) bool {
+	return r != nil && slices.ContainsFunc(r.rules, func(current rule) bool {
+		return current.end == isDeclared && slices.ContainsFunc(current.starts, func(listed start) bool {
+			return !listed.isExamined && listed.series.Contains(id.Source(), id.Field())
+		})
+	})
+}
+
 // FinishExamination returns the rules under which result.Series follow the rollups floor. It returns r unless result is that of the due examination.
 func (r *Rules) FinishExamination(result Examination) *Rules {
 	due, isDue := r.FindExamination()
