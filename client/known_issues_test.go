@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,5 +45,22 @@ func TestKnownIssueLargeBatchWaitsBehindASilentOneOnANewLink(t *testing.T) {
 		defer cancel()
 		requireNoError(test, test.sendTurbineBatches("t1", 1, smallBytes)[0].Wait(ctx))
 		knownissue.ExpectFailure(test, test.sendTurbineBatches("t2", 1, largeBytes)[0].Wait(ctx))
+	})
+}
+
+// After a timeout, the next attempt gets the time of its size at 256 kbit/s on top of RequestTimeout.
+func TestKnownIssueSecondSilentConnectionOutlastsRequestTimeout(t *testing.T) {
+	runLinkTest(t, "two silent connections", 1e9, func(test *linkTest) {
+		var attemptCount atomic.Int32
+		test.link.intercept = func(ctx context.Context, body []byte) {
+			if len(body) > 100_000 && attemptCount.Add(1) <= 2 {
+				<-ctx.Done()
+			}
+		}
+		receipt := test.sendTurbineBatches("t1", 1, 1<<20)[0]
+		ctx, cancel := context.WithTimeout(test.Context(), 2*time.Minute+15*time.Second) // RequestTimeout is a minute.
+		defer cancel()
+		knownissue.ExpectFailure(test, receipt.Wait(ctx))
+		test.requireDrain(time.Minute, 2)
 	})
 }

@@ -74,7 +74,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | `tiering run` on young data overloads the cluster | Partly fixed | `TestRunUploadsOnlyWhatWasDueAtItsStart`. It still takes [the idle cores for seconds](tiering.md#the-cost-of-tiering-run); no test |
 | A follower with too little space for its lag blocks its shard | Open | `TestKnownIssueLaggingFullFollowerBlocksADeletion` |
 | Batches fill a disk beyond its reserve | Partly fixed | `TestBurstLeavesTheSpaceForABackupAndADeletion`. A follower that the shard needs [can still fill](disk-space.md#batches-reserve-their-space); no test |
-| A floor frees nothing on a disk past its margin, and a quarantine reserves no space | Open | `TestKnownIssueFloorFreesNothingWhileAFlushDoesNotFit`. [The other cases](disk-space.md#a-floor-after-batches-have-used-the-margin) have no test |
+| A floor frees nothing on a disk past its margin, and a quarantine reserves no space | Open | `TestKnownIssueFloorWithinASegmentFreesNothingPastTheMargin`, `TestKnownIssueFloorFreesNothingWhileAFlushDoesNotFit`. The quarantine has no test |
 | Full disks leave a shard without a leader, and block backups | Partly fixed | `TestBackupOfAFullDiskHoldsTheMemtables`, `TestBallastNeedsNoFallocate`. `TestKnownIssueSecondDiskFillsDuringAHandover` |
 | Damaged metadata in a sole replica blocks replication and backups | Partly fixed | `TestSoleReplicaRewritesDamagedBatchRecordsAndAppliesNoRetry`. `TestKnownIssueSoleReplicaRewritesDamagedDefinitions` |
 | A clean reboot beside a dead and a silent peer needs a vouch | Open | `TestKnownIssueCleanRebootBesideADeadAndASilentPeer`. Each alternative [stalls worse](clean-restart.md#a-holder-that-does-not-answer) |
@@ -82,7 +82,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | Expired series keep their memory | Open | No test; asserted by `TestExpiredSeriesKeepTheirMemoryUntilADeletion` |
 | The token log, dropped definitions, batch records and rollups grow without bound | Open | No test. Batch records now last until the rollups floor [without `--keep` too](bugs/retry-answers.md) |
 | Overload moves leaders, delays answers and prevents joins | Open | No test. Bursts [moved fewer leaders](slow-nodes.md#overload-after-the-rules-for-slow-votes-flushes-and-links) |
-| A slow leader stays without writes, or with slow frames | Open | [No test](slow-nodes.md#judged-by-peers) |
+| A slow leader stays without writes, or with slow frames | Open | `TestKnownIssueSlowLeaderOfAShardWithoutWritesStays`. Slow frames have no test |
 | One leader assigns all new turbines | Partly fixed | The delay fell [from 4.5 to 1.3 s](../docs/scale.md#486-machines), on more machines; no test |
 | A forced recovery needs the node of a failed disk to be stopped | Partly fixed | `TestForcedRecoveryListsAShardBesideARunningNodeWithADiskError`. `TestKnownIssueForcedRecoveryOmitsAShardBesideARunningNodeWithAFullDisk` |
 | New groups wait for a dead founder | Partly fixed | `TestAddedShardsStartWithoutALostFounder`. `TestKnownIssueRestoredGroupWaitsForADeadFounder` |
@@ -94,7 +94,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 
 | Bug | Verdict | Evidence |
 |---|---|---|
-| `accept_partial=false` stores some lines at a limit | Partly fixed | `TestCheckHoldsItsSeriesUntilItsWrite`. `TestKnownIssueFloorRisesBetweenTheCheckAndTheWrite`, `TestKnownIssueConcurrentCopiesOfALargeAtomicWriteStoreSomeLines` |
+| `accept_partial=false` stores some lines at a limit | Partly fixed | `TestCheckHoldsItsSeriesUntilItsWrite`. `TestKnownIssueFloorRisesBetweenTheCheckAndTheWrite`, `TestKnownIssueConcurrentCopiesOfALargeAtomicWriteStoreSomeLines`, `TestKnownIssueFailedCopyFreesTheSeriesThatAnotherCopyHolds` |
 | Over 16 MiB for one shard without a batch ID is not atomic | Open | No test; asserted by `TestPartlyStoredOversizedRequestHasAnUnknownOutcomeAndARetryCompletesIt` |
 | A follower read on a recovering node needs a leader | Open | No test; asserted by `TestFollowerReadOnARecoveringNodeWaitsForALeader` |
 | Expired series that return exceed the series limit | Open | No test; asserted by `TestExpiredSeriesReturnPastTheLimit` |
