@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/query/exec"
 	"github.com/juniper-grid/sensorlog/internal/query/pages"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/query/resources"
@@ -102,5 +103,8 @@ func (s *Service) AggregateInOrder(ctx context.Context, request Request, aggrega
 	if err != nil {
 		return err
 	}
-	return s.visitHeldGroups(ctx, ranking.ListGroups(), visit)
+	output := s.NewOutputPacer()
+	return exec.VisitGroups(ranking.ListGroups(), func(series *Series, buckets []aggregate.Bucket) error {
+		return output.pacer.RunPaced(ctx, func() error { return visit(series, buckets) })
+	})
 }

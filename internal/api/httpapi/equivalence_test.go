@@ -201,7 +201,6 @@ func checkLiveWrites(t *testing.T, seed uint64) {
 	countReadings := func() figures {
 		return figures{"north t1": float64(len(written["t1"])), "north t2": float64(len(written["t2"]))}
 	}
-	writeLine(cluster, "scada,farm=north,turbine=t3,inverter=i1", start, "voltage", 1) // group_by refuses a label that no series has.
 	writeReadings(start + 1)
 	for round := range int64(20) {
 		held, before := node, countReadings()

@@ -67,28 +67,3 @@ func TestAnalysisEndpoints(t *testing.T) {
 		}
 	}
 }
-
-func TestUnknownGroupLabelIsRefused(t *testing.T) {
-	cluster, baseURL := startReadServer(t)
-	power := row.NamedField{Name: "power", Value: row.IntValue(1)}
-	cluster.Write(querytest.MakeKey("turbine", "t1"), 0, power)
-	cluster.Write(querytest.MakeKey("turbine", "t2", "model", "m"), 60e9, power)
-	for call, expected := range map[string]string{
-		`aggregate?match[]=power&group_by=turbin`:                                    `group_by names the label \"turbin\"`,
-		`aggregate?match[]=power&group_by=turbine,modell&format=csv`:                 `group_by names the label \"modell\"`,
-		`aggregate?match[]=power&group_by=modell&order_by=mean`:                      `group_by names the label \"modell\"`,
-		`states?match[]=power&max_gap=1m&group_by=modell`:                            `group_by names the label \"modell\"`,
-		`aggregate?match[]=power&group_by=`:                                          `"count":[2]`,
-		`aggregate?match[]=power&group_by=model`:                                     `{"labels":{"model":"m"}`,
-		`aggregate?match[]=power&group_by=model&end=30`:                              `"count":[1]`,
-		`aggregate?match[]=power{turbine="t1"}&group_by=model`:                       `"count":[1]`,
-		`aggregate?match[]=power{turbine="t1"}&group_by=model&limit=1&order_by=mean`: `"count":[1]`,
-		`aggregate?match[]=power&group_by=__name__,_bucket,_measurement,farm`:        `"count":[2]`,
-		`aggregate?match[]=absent&group_by=modell`:                                   `{"series":[]}`,
-	} {
-		status, body, err := postRead(t, baseURL, call)
-		if err != nil || !strings.Contains(body, expected) || (status == http.StatusBadRequest) != strings.HasPrefix(expected, "group_by") {
-			t.Errorf("%s = %d %s, %v, expected %s", call, status, body, err, expected)
-		}
-	}
-}

@@ -222,7 +222,7 @@ func (p *readParameters) parseGrouping() *aggregate.Grouping {
 	if !p.form.Has("group_by") {
 		return nil
 	}
-	return &aggregate.Grouping{Labels: p.parseList("group_by"), RefusesUnknownLabels: true}
+	return &aggregate.Grouping{Labels: p.parseList("group_by")}
 }
 
 // parseAggregation also returns the name of each function as it is written, such as p99.90, and the order, which may be nil.

@@ -135,8 +135,6 @@ type Aggregation struct {
 type Grouping struct {
 	Labels  []string
 	Without bool
-	// RefusesUnknownLabels makes the coordinator refuse a label that no series has. It is not sent to other nodes.
-	RefusesUnknownLabels bool
 }
 
 // keepsLabel reports whether groups have the named label.
