@@ -132,7 +132,8 @@ func TestCostOfCachedWritesFromBodyToMemtables(t *testing.T) {
 				t.Errorf("%.2f bytes of frames per reading, expected at most %v", actual, test.maxBytesPerReading)
 			}
 			// A proposal, two appends, two acknowledgments and a result. The commit index travels with the next appends.
-			if expected := 6 * len(bodies); cluster.frameCount > expected {
+			// Each follower also sends one receipt for its link's window.
+			if expected := 6*len(bodies) + 2; cluster.frameCount > expected {
 				t.Errorf("%d frames for %d requests, expected at most %d", cluster.frameCount, len(bodies), expected)
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -37,13 +38,21 @@ func TestListedObjectStaysUnderAnotherURL(t *testing.T) {
 	}
 }
 
-// The original is stopped for longer than the grace period. Its published list lacks its objects, since it precedes them.
+// The original is stopped for longer than the grace period. Its published list lacks its objects, since its renewals have failed.
 func TestCopyOnOtherDisksKeepsTheObjectsOfAStoppedOriginal(t *testing.T) {
 	t.Parallel()
 	original := newTieredReplica(t)
+	original.runJobs(0)
+	original.objects.Hook = func(_ context.Context, operation objectstoretest.Operation, url string, _ []byte) error {
+		if operation == objectstoretest.OperationPut && strings.HasSuffix(url, ".list") {
+			return io.ErrNoProgress
+		}
+		return nil
+	}
 	original.writeDays(0, 1, "t1")
 	copied := original.copyDisk(7)
 	original.writeDays(1, 2, "t1")
+	original.objects.Hook = nil
 
 	copied.deleteRange("power", 0, segment.Day)
 	own := copied.writeDays(5, 6, "t2")
