@@ -286,6 +286,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Retention = retention.NewService(retention.Config{
 		Cluster: n.Agent.Records(), Engine: n.Engine, Queries: n.Queries, Shards: n.Router, ReadClock: n.readClock, Logger: config.Logger,
 		Format: n.Agent.Format(), ReadUptime: wal.ReadUptime, FS: n.disk.FS(), ClockPath: filepath.Join(config.DataDirectory, "retention-clock"),
+		ReadKeepVersion: n.Queries.ReadKeepVersion,
 	})
 	n.Agent.AttachRetention(n.Retention.GetProblem)
 	n.Tiering = tiering.NewService(tiering.Config{

@@ -20,3 +20,13 @@ func (s *Service) CheckReadingsRetained(ctx context.Context, request Request, as
 	p := &plan.Plan{Request: request, Operation: plan.OperationSeries, ChecksRetention: true}
 	return s.run(fanout.LeaveSession(ctx), p, &pages.Decoder{VisitSeries: func(*Series) error { return nil }}, nil)
 }
+
+// ReadKeepVersion returns the greatest version of the shards' declarations of kept series. It fails unless every shard answers. It needs topology.Format6.
+func (s *Service) ReadKeepVersion(ctx context.Context) (version uint64, err error) {
+	probe := &feed{service: s, Subscription: Subscription{Selectors: plan.AllSeries, Cursor: CursorNow}, ends: map[topology.ShardID]topology.LogIndex{}}
+	_, err = probe.repeatRound(ctx, true)
+	for _, position := range probe.cursor.positions {
+		version = max(version, position.KeepVersion)
+	}
+	return version, err
+}

@@ -23,8 +23,21 @@ At first, until retention was confirmed once, every `--keep` needed `--confirm`,
 **Fix.** The metadata group's epoch is the high part of a version, so a declaration after a recovery supersedes all before it, whatever the clocks showed. The guard lasts until the record has a version of the present epoch:
 the first `--keep` after a recovery needs `--confirm`. A restored cluster's epochs start at 0 again, so its record holds the backup's as an offset.
 
-**Rejected.** Ending the guard once every shard has had a leader: that needs a report from each shard, and saves one `--confirm`. Versions from the cluster's time: a sole survivor's clock is that time.
+**Rejected.** Versions from the cluster's time: a sole survivor's clock is that time.
 
 **What remains.** A node of 0.6.0 that receives the `--keep` applies its own rules. A confirmed `--keep` replaces selectors that no output has named, if their shards have no leader; the preview warns of that.
 
 **Tests.** `TestFirstKeepAfterAForcedRecoveryNeedsConfirmation` and `TestSelectorAfterAForcedRecoverySupersedesOneFromAClockThatWasAhead`.
+
+## The guard refused an unchanged `--keep`
+
+**Found by** an independent model's test of an upgrade. After a recovery that 0.6.0 had confirmed, a script's unchanged `retention set --keep` exited with 1 on an upgraded node.
+
+**Cause.** A version from 0.6.0 has no epoch, so the guard held, although nothing was lost.
+
+**Fix.** While the guard holds, an unconfirmed `--keep` reads every shard's version with a probe of the change feed, which 0.6.0 answers too. If all answer and none is later than the record's, it needs no confirmation.
+Skipping an unchanged `--keep` was rejected: a lost declaration with fewer selectors would then win over a command that had succeeded.
+
+**Cost.** That one command reads all shards, and waits up to 5 s for one without a leader.
+
+**Tests.** `TestKeepAfterAForcedRecoveryNeedsNoConfirmationIfNoShardHasALaterOne` and `TestKeepVersionIsTheGreatestOfAllShards`.

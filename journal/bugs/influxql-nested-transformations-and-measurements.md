@@ -9,6 +9,19 @@
 
 Of 287 statements, with all pairs of seven transformations and of 13 comparisons, 285 now equal `influxd`. It refuses the other two, which have the literal on the left.
 
-**Cost.** `SHOW MEASUREMENTS` makes one listing per comparison, or two for a negated one, and asks every shard even if the condition names a turbine.
+**Cost.** `SHOW MEASUREMENTS` makes one listing per comparison, or two for a negated one. A negated one asks every shard.
 
 **Tests.** `TestNestedTransformationsReadOneBucketBeforeTheRange` and `TestShowMeasurementsComparesAllValuesOfATag`.
+
+## Two regressions of that fix
+
+**Found by** an independent model's comparison with `influxd`, and its test beside a shard without a majority.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With `fill(0)`, nested transformations lost their first row, which shifted `cumulative_sum` | The bound also limited the buckets that are filled | `influxd` bounds only the read, and fills one bucket per level. So does sensorlog now. A subquery may read as far as an outer `moving_average` |
+| `SHOW MEASUREMENTS WHERE farm = 'f1'` got 503 while any shard had no majority | Its extent was all series of the measurements | The extent is the union of the series that the comparisons read |
+
+**What remains.** A transformation of a subquery that has one too can have one more leading row than in `influxd`, as in 0.6.0. A `SHOW` whose condition matches no series asks every shard whether the name is a field.
+
+**Tests.** `TestNestedTransformationsFillOneBucketPerLevel` and `TestShowMeasurementsPlansOnlyTheComparedSeries`.

@@ -24,7 +24,8 @@ type aggregateCall struct {
 	function string
 	field    string
 	input    evaluator
-	times    row.TimeRange
+	// times is the range that is read, and filledTimes the one whose buckets are filled.
+	times, filledTimes row.TimeRange
 
 	isCast         bool
 	countsDistinct bool
@@ -51,7 +52,10 @@ func (c *aggregateCall) hasSeveralPoints() bool {
 }
 
 func (s *selection) compileAggregate(expression *influxql.Call, scope expressionScope) (evaluator, error) {
-	call := &aggregateCall{index: len(s.aggregates), function: expression.Name, times: s.extendRange(scope.extraStepCount)}
+	call := &aggregateCall{
+		index: len(s.aggregates), function: expression.Name,
+		times: s.extendRange(min(scope.extraStepCount, s.maxExtraStepCount)), filledTimes: s.extendRange(scope.extraStepCount),
+	}
 	if err := s.compileParameters(call, expression); err != nil {
 		return nil, err
 	}
@@ -85,7 +89,7 @@ func (s *selection) compileAggregate(expression *influxql.Call, scope expression
 }
 
 func (c *aggregateCall) repeats(other *aggregateCall) bool {
-	return c.function == other.function && c.field == other.field && c.times == other.times && c.countsDistinct == other.countsDistinct &&
+	return c.function == other.function && c.field == other.field && c.filledTimes == other.filledTimes && c.countsDistinct == other.countsDistinct &&
 		c.percentile == other.percentile && c.unit == other.unit && !c.isCast && !other.isCast && !c.hasSeveralPoints()
 }
 

@@ -2,6 +2,7 @@ package influxapi
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -58,5 +59,38 @@ func TestSubqueriesOfDifferentShardsAreAllRead(t *testing.T) {
 	answer, err := f.execute(t, Request{Text: "SELECT sum(v) FROM " + strings.Join(subqueries, ", ")}, Format{IsCSV: true})
 	if err != nil || !strings.HasSuffix(string(answer), fmt.Sprintf(",%d\n", turbineCount)) {
 		t.Fatalf("the answer is %q with the error %v, expected the sum %d", answer, err, turbineCount)
+	}
+}
+
+// recordingRouter records whether any plan was for a selector without a turbine.
+type recordingRouter struct {
+	query.Router
+	plansAllTurbines *atomic.Bool
+}
+
+func (r recordingRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error) {
+	for _, selector := range selectors {
+		if !slices.ContainsFunc(selector, func(matcher *labels.Matcher) bool {
+			return matcher.Name == "turbine" && matcher.Type == labels.MatchEqual
+		}) {
+			r.plansAllTurbines.Store(true)
+		}
+	}
+	return r.Router.PlanRead(selectors, isLinearizable, beforeWait)
+}
+
+func TestShowMeasurementsPlansOnlyTheComparedSeries(t *testing.T) {
+	var plansAllTurbines atomic.Bool
+	f := newFixture(t, querytest.Options{WrapRouter: func(base query.Router) query.Router { return recordingRouter{base, &plansAllTurbines} }})
+	f.writeReading("a", "v", 1, row.IntValue(1))
+	f.writeReading("b", "v", 1, row.IntValue(1))
+	for condition, isExpected := range map[string]bool{
+		"turbine = 'a'": false, "(turbine = 'c' OR turbine = 'a') AND turbine = 'a'": false, "turbine = 'a' AND turbine != 'c'": true,
+	} {
+		plansAllTurbines.Store(false)
+		f.requireAnswers(t, [][2]string{{"SHOW MEASUREMENTS WHERE " + condition, `"values":[["m"]]`}})
+		if actual := plansAllTurbines.Load(); actual != isExpected {
+			t.Errorf("%s: all turbines were planned: %t, expected %t", condition, actual, isExpected)
+		}
 	}
 }

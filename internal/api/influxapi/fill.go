@@ -31,8 +31,8 @@ func (c *fillCursor) open(s *selection, call *aggregateCall, points []point) err
 	*c = fillCursor{selection: s, points: points}
 	c.isFilling = len(points) > 0 && s.grid.step > 0 && s.fill != influxql.NoFill && !call.hasSeveralPoints() && call.function != "integral"
 	if c.isFilling {
-		first, last := s.grid.findStart(call.times.Min), s.grid.findStart(call.times.Max)
-		if call.times.Min == row.AllTime.Min {
+		first, last := s.grid.findStart(call.filledTimes.Min), s.grid.findStart(call.filledTimes.Max)
+		if call.filledTimes.Min == row.AllTime.Min {
 			first = min(points[0].timestamp, points[len(points)-1].timestamp)
 		}
 		if count := uint64(last-first) / uint64(s.grid.step); count >= maxFilledBuckets && (s.statement.Limit == 0 || s.statement.Limit > maxFilledBuckets) {

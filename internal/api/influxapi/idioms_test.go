@@ -84,3 +84,12 @@ func TestShowMeasurementsComparesAllValuesOfATag(t *testing.T) {
 		{"SHOW MEASUREMENTS WHERE (turbine = 'a' OR site =~ /./) AND _name != 'mixed'", `"values":[["m"],["untagged"]]`},
 	})
 }
+
+func TestNestedTransformationsFillOneBucketPerLevel(t *testing.T) {
+	const rest = " FROM m WHERE turbine = 'a' AND time >= 0s AND time < 15s GROUP BY time(5s) fill(0)"
+	newCounterFixture(t).requireAnswers(t, [][2]string{
+		{"SELECT difference(difference(max(energy)))" + rest, `"values":[[0,4],[5,1],[10,0]]`},
+		{"SELECT cumulative_sum(difference(difference(max(energy))))" + rest, `"values":[[0,4],[5,5],[10,5]]`},
+		{"SELECT difference(max(energy)), difference(difference(max(energy)))" + rest, `"values":[[0,4,4],[5,5,1],[10,5,0]]`},
+	})
+}

@@ -45,7 +45,7 @@ type selection struct {
 	columns         []evaluator
 	aggregates      []*aggregateCall
 	transformations []*transformation
-	// maxExtraStepCount bounds expressionScope.extraStepCount.
+	// maxExtraStepCount bounds how many of expressionScope.extraStepCount are read. The others are only filled.
 	maxExtraStepCount int
 	// previousReadings holds the state of each fillReadings, within one series.
 	previousReadings []*value
@@ -90,6 +90,7 @@ func (x *execution) compileSelection(statement *influxql.SelectStatement, outer 
 		if err := s.inheritOptions(outer); err != nil {
 			return nil, err
 		}
+		s.maxExtraStepCount = max(s.maxExtraStepCount, outer.maxExtraStepCount-1) // The outer moving_average has used one.
 	}
 	slices.Sort(s.dimensions)
 	s.dimensions = slices.Compact(s.dimensions)

@@ -82,7 +82,7 @@ func (x *execution) executeShow(statement influxql.Statement, writer *Writer) er
 	}
 	extent := l.selectors
 	if _, listsMeasurements := statement.(*influxql.ShowMeasurementsStatement); listsMeasurements {
-		extent = l.measurements
+		extent = l.collectComparedSelectors(l.condition)
 	}
 	if err := l.declareExtent(extent); err != nil {
 		return err
@@ -220,22 +220,49 @@ func (l *listing) listMeasurements(condition influxql.Expr) ([]string, error) {
 	return l.listLabelValues(intersectSelectors(l.measurements, selectors), l.times, row.MeasurementLabel)
 }
 
-func (l *listing) listComparedMeasurements(comparison *influxql.BinaryExpr) ([]string, error) {
-	matcher, err := convertComparison(comparison) // compileFilter has refused other expressions.
-	isNegated := comparison.Op == influxql.NEQ || comparison.Op == influxql.NEQREGEX
-	if err == nil && isNegated {
-		matcher, err = matcher.Inverse()
+// collectComparedSelectors returns the series that listMeasurements reads for condition.
+func (l *listing) collectComparedSelectors(condition influxql.Expr) selectorUnion {
+	switch condition := condition.(type) {
+	case *influxql.ParenExpr:
+		return l.collectComparedSelectors(condition.Expr)
+	case *influxql.BinaryExpr:
+		if condition.Op == influxql.AND || condition.Op == influxql.OR {
+			return slices.Concat(l.collectComparedSelectors(condition.LHS), l.collectComparedSelectors(condition.RHS))
+		}
+		if included, _, err := l.selectComparedSeries(condition); err == nil { // listComparedMeasurements reports the error.
+			return included
+		}
 	}
+	return l.measurements
+}
+
+// selectComparedSeries returns the series that make a measurement satisfy comparison, and those of them that prevent it.
+func (l *listing) selectComparedSeries(comparison *influxql.BinaryExpr) (included, excluded selectorUnion, err error) {
+	matcher, err := convertComparison(comparison) // compileFilter has refused other expressions.
+	if err != nil {
+		return nil, nil, err
+	}
+	tagged := narrowSelectors(l.measurements, &labels.Matcher{Type: labels.MatchNotEqual, Name: matcher.Name})
+	if comparison.Op != influxql.NEQ && comparison.Op != influxql.NEQREGEX {
+		return narrowSelectors(tagged, matcher), nil, nil
+	}
+	if matcher, err = matcher.Inverse(); err != nil {
+		return nil, nil, err
+	}
+	return tagged, narrowSelectors(tagged, matcher), nil
+}
+
+func (l *listing) listComparedMeasurements(comparison *influxql.BinaryExpr) ([]string, error) {
+	included, excluded, err := l.selectComparedSeries(comparison)
 	if err != nil {
 		return nil, err
 	}
-	tagged := narrowSelectors(l.measurements, &labels.Matcher{Type: labels.MatchNotEqual, Name: matcher.Name})
-	matching, err := l.listLabelValues(narrowSelectors(tagged, matcher), l.times, row.MeasurementLabel)
-	if err != nil || !isNegated {
-		return matching, err
+	names, err := l.listLabelValues(included, l.times, row.MeasurementLabel)
+	if err != nil || len(excluded) == 0 {
+		return names, err
 	}
-	names, err := l.listLabelValues(tagged, l.times, row.MeasurementLabel)
-	return filterNames(names, matching, false), err
+	excludedNames, err := l.listLabelValues(excluded, l.times, row.MeasurementLabel)
+	return filterNames(names, excludedNames, false), err
 }
 
 // filterNames keeps the names whose presence in sortedNames equals isPresent.

@@ -46,7 +46,7 @@ func (s *selection) compileTransformation(call *influxql.Call, scope expressionS
 	}
 	scope.isTransformed = true
 	if call.Name != "cumulative_sum" {
-		scope.extraStepCount = min(scope.extraStepCount+1, s.maxExtraStepCount)
+		scope.extraStepCount++
 	}
 	aggregateCount := len(s.aggregates)
 	operand, err := s.compileExpression(call.Args[0], scope)

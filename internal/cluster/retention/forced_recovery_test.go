@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -287,4 +288,26 @@ func TestRangeOfRollupsCoversThatOfEveryShard(t *testing.T) {
 			t.Errorf("the deletion of an hour of day %d has the error %v, expected a refusal: %t", offsetDays, err, isRefused)
 		}
 	}
+}
+
+func TestKeepAfterAForcedRecoveryNeedsNoConfirmationIfNoShardHasALaterOne(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.service.config.ReadKeepVersion = func(context.Context) (uint64, error) {
+		snapshot := c.shard.Snapshot()
+		defer snapshot.Release()
+		return snapshot.KeepDeclaration().Version, nil
+	}
+	change := Change{Keep: &[]string{"alarm"}}
+	c.update(t, change, true)
+	c.recoverByForce(c.clusterMap.Records[RecordKey])
+	if !c.update(t, change, false).Applied {
+		t.Error("the unchanged selector got a preview, expected it to be applied")
+	}
+	record := c.clusterMap.Records[RecordKey]
+	c.update(t, Change{Keep: &[]string{"alarm", "lost"}}, true)
+	c.recoverByForce(record)
+	if c.update(t, change, false).Applied {
+		t.Error("the selector was applied over a lost one, expected a preview")
+	}
+	c.requireSelectors(t, "alarm", "lost")
 }

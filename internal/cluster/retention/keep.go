@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// previewTimeout bounds the search for series without rollups. A change must stay possible on an overloaded cluster.
+	// previewTimeout bounds each query before an unconfirmed change. A change must stay possible on an overloaded cluster.
 	previewTimeout = 5 * time.Second
 	// examinationInterval is the time between checks whether a led shard has a keep.Examination, for which old writes wait.
 	examinationInterval = time.Second
@@ -59,6 +59,18 @@ func (s settings) computeFirstKeepVersion(epoch uint32) uint64 {
 // mayLackKeep reports whether a shard may have a declaration that a forced recovery has lost, and that none of the record supersedes.
 func (s settings) mayLackKeep(epoch uint32) bool {
 	return s.KeepVersion < s.computeFirstKeepVersion(epoch)
+}
+
+// boundLoggedKeepVersion returns an upper bound of the versions that the shards have logged. It asks them only if the record may lack one.
+func (s *Service) boundLoggedKeepVersion(ctx context.Context) uint64 {
+	if s.current.Load().mayLackKeep(s.config.Cluster.Map().Epoch()) {
+		ctx, cancel := context.WithTimeout(ctx, previewTimeout)
+		defer cancel()
+		if version, err := s.config.ReadKeepVersion(ctx); err == nil { // Otherwise Update warns of shards without a leader.
+			return version
+		}
+	}
+	return math.MaxUint64
 }
 
 // replaceKeep returns the settings with a declaration that supersedes all earlier ones. Its version starts with epoch, because a forced

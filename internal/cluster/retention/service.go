@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,6 +63,8 @@ type Config struct {
 	ReadClock clock.Reader
 	Format    *topology.ClusterFormat
 	Logger    *slog.Logger
+	// ReadKeepVersion is query.Service.ReadKeepVersion.
+	ReadKeepVersion func(context.Context) (uint64, error)
 	// ReadUptime is wal.ReadUptime. A single node stores what it has measured at ClockPath.
 	ReadUptime func() (bootID string, uptime time.Duration, err error)
 	FS         vfs.FS
@@ -130,6 +133,10 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	if change.Keep != nil && !s.config.Format.Allows(topology.Format6) {
 		return Status{}, &rpc.RefusalError{Message: "keep needs every node at this release; finish the upgrade first"}
 	}
+	loggedKeepVersion := uint64(math.MaxUint64)
+	if change.Keep != nil && !isConfirmed {
+		loggedKeepVersion = s.boundLoggedKeepVersion(ctx)
+	}
 	err := s.config.Cluster.ChangeRecord(ctx, "the retention settings", RecordKey, editRecord(func(previous settings) (settings, error) {
 		next = previous
 		next.Readings, next.Rollups = *cmp.Or(change.Readings, &previous.Readings), *cmp.Or(change.Rollups, &previous.Rollups)
@@ -160,7 +167,7 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 		}
 		removesData := next.Floors != previous.Floors || len(removedKeep) > 0 && next.findGreatestFloors() != defaultSettings.Floors
 		// After a forced recovery, a shard may have floors and selectors that adoptLoggedSettings has not seen yet.
-		mayRemoveLostKeep = change.Keep != nil && previous.mayLackKeep(epoch)
+		mayRemoveLostKeep = change.Keep != nil && previous.mayLackKeep(epoch) && loggedKeepVersion > previous.KeepVersion
 		removesData = removesData || mayRemoveLostKeep || len(removedKeep) > 0 && epoch > 0
 		if removesData && !isConfirmed {
 			return next, errNotConfirmed

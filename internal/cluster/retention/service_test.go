@@ -45,6 +45,7 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	}
 	c.service = NewService(Config{
 		Cluster: c, Engine: c, ReadClock: c.readClock, Logger: slog.Default(), ReadUptime: c.readUptime, FS: memfs.New(), ClockPath: "/clock",
+		ReadKeepVersion: func(context.Context) (uint64, error) { return 0, errors.New("a shard has no leader") },
 	})
 	return c
 }
