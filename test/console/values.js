@@ -99,6 +99,23 @@ async function checkChartBelowTheReadingsFloor() {
   }
 }
 
+/** After a forced recovery or a restore, the floor that all shards have can be below that of the chart's shard. */
+async function checkChartBelowTheFloorOfOneShard() {
+  const time = base - 200 * 86_400_000;
+  await page.route("**/api/v1/retention*", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...(await response.json()), readings: { period: "forever" } } });
+  });
+  try {
+    await showState({ view: "silent" });
+    await showChart("archived", time - 60_000, time + 60_000);
+    await waitForText("per 10m");
+    assert.deepEqual(await readMeans(), [7]);
+  } finally {
+    await page.unrouteAll({ behavior: "wait" });
+  }
+}
+
 async function checkPhoneShowsValueAndAge() {
   await page.setViewportSize({ width: 390, height: 800 });
   await showState({ view: "latest", match: '{farm="a"}' });
@@ -257,4 +274,5 @@ await runChecks([
   checkSeriesWithoutMeasurement, checkShowLoadsAgain, checkDeletedRangeIsAGap, checkChartBelowTheReadingsFloor, checkPhoneShowsValueAndAge, checkCutSearch,
   checkKeyboardAndSlowerSeries, checkPhoneShowsAllDigits, checkFixedRangeEndsWithTheChart, checkTypingInAClosedList, checkCircularMeanOnlyOfDirections,
   checkFailuresGiveAReason, checkComparison, checkPowerCurve, checkTimeInState, checkSilentSensorsOfTheFleet, checkFallBesideAStoppedTurbine, checkIncompleteBuckets,
+  checkChartBelowTheFloorOfOneShard,
 ]);

@@ -51,10 +51,10 @@ function alignRange({ start, end }, step) {
 /** @param {Record<string, string>} parameters @param {TimeRange} range @param {AbortSignal} signal @returns {Promise<BucketAnswer>} */
 export async function fetchBuckets(parameters, range, signal) {
   let step = chooseStep(range);
-  const series = await fetchStep(parameters, range, step, signal).catch(async (error) => {
-    if (!(error instanceof RequestError && error.status === 400 && parseDuration(step) < parseDuration(ROLLUP_STEP))) throw error;
-    const { readings } = await fetchJSON("retention", {}, signal);
-    if (!(alignRange(range, step).start < Date.parse(readings.floor))) throw error;
+  const series = await fetchStep(parameters, range, step, signal).catch((error) => {
+    // Only the refusal tells, because a shard's floor can be above the one in /api/v1/retention.
+    const lacksReadings = error instanceof RequestError && error.status === 400 && error.message.includes("only rollups");
+    if (!lacksReadings || parseDuration(step) >= parseDuration(ROLLUP_STEP)) throw error;
     step = ROLLUP_STEP;
     range = alignRange(range, step);
     return fetchStep(parameters, range, step, signal);
