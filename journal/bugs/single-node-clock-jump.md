@@ -17,3 +17,6 @@ Trusting the first clock without a file: the restart of an upgrade would stay un
 **Cost.** One synced write per minute on a single node with retention. Shutdowns that total over an hour, and the upgrade (by under a day), delay expiry until `retention set --confirm`.
 
 **Test.** `TestClockJumpOfASingleNodePausesRetention`, whose earlier version required the early expiry after a restart, and `TestSingleNodeExpiresByRunningTimeAfterReboots`.
+
+**A regression.** The time was first recorded 2 s after a start, or 12 s if no majority answered then. A survivor on an earlier disk could not set a retention period, which an earlier test of tiering showed.
+The first attempt is now after 50 ms, and its retries back off (`TestSurvivorOfAYoungClusterCanSetAPeriod`). A disk of an earlier release has no record, so it still needs a second node.

@@ -13,9 +13,11 @@ import (
 const (
 	// maxClockSkew is the greatest difference between clocks that agree.
 	maxClockSkew = time.Hour
-	// recordInterval is the time between two calls of recordAgreedTime, and recordRetryInterval that after one without a result.
+	// recordInterval is the time between two calls of recordAgreedTime, and recordRetryInterval the longest after one without a result.
 	recordInterval      = 10 * time.Minute
 	recordRetryInterval = 10 * time.Second
+	// firstRecordDelay is short, because a disk without a record cannot set a retention period while it is the only one.
+	firstRecordDelay = 50 * time.Millisecond
 )
 
 // clockSource says which clocks have given a clusterTime.
@@ -117,13 +119,13 @@ func (s *Service) readPreciseTime(ctx context.Context) (time.Time, error) {
 
 // runTimeRecording calls recordAgreedTime until ctx ends, also without retention, which may be set only after a forced recovery.
 func (s *Service) runTimeRecording(ctx context.Context) {
-	for interval := logInterval; ; {
+	for interval := firstRecordDelay; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(interval):
 		}
-		if interval = recordRetryInterval; s.recordAgreedTime(ctx) {
+		if interval = min(2*interval, recordRetryInterval); s.recordAgreedTime(ctx) {
 			interval = recordInterval
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -310,4 +311,16 @@ func TestKeepAfterAForcedRecoveryNeedsNoConfirmationIfNoShardHasALaterOne(t *tes
 		t.Error("the selector was applied over a lost one, expected a preview")
 	}
 	c.requireSelectors(t, "alarm", "lost")
+}
+
+func TestSurvivorOfAYoungClusterCanSetAPeriod(t *testing.T) {
+	c := newTestCluster(t, 3)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		c.service.runTimeRecording(ctx)
+	})
+	c.isolateFirstNode(noon)
+	c.setPeriod(t, 30)
+	_ = c.requireFloor(t, -30)
 }
