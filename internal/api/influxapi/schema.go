@@ -1,6 +1,7 @@
 package influxapi
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -11,6 +12,9 @@ import (
 
 // entryBytes estimates an entry of a map or a list, without its text.
 const entryBytes = 96
+
+// maxFieldsPerKindRead keeps the names of one read of addNumberKinds within the limits of selectors.
+const maxFieldsPerKindRead = 500
 
 func isReservedLabel(name string) bool {
 	return name == row.FieldLabel || name == row.MeasurementLabel || name == row.BucketLabel
@@ -35,7 +39,8 @@ func (x *execution) listLabelValues(selectors selectorUnion, times row.TimeRange
 	return x.service.LabelValues(x.ctx, x.prepareLabelRead(selectors, times), name)
 }
 
-// listFieldKinds returns the kind of each field's newest reading. A field of which only rollups are left counts as a float.
+// listFieldKinds returns the kind of each field's newest reading, or of its newest rollup if all its readings have expired.
+// It omits a field that has neither, as InfluxDB does.
 func (x *execution) listFieldKinds(selectors selectorUnion) (map[string]valueKind, error) {
 	names, err := x.listLabelValues(selectors, row.AllTime, row.FieldLabel)
 	if err != nil || len(names) == 0 {
@@ -43,40 +48,56 @@ func (x *execution) listFieldKinds(selectors selectorUnion) (map[string]valueKin
 	}
 	kinds, newestTimestamps := map[string]valueKind{}, map[string]int64{}
 	for _, name := range names {
-		kinds[name], newestTimestamps[name] = kindFloat, row.AllTime.Min
+		newestTimestamps[name] = row.AllTime.Min
 	}
 	err = x.visitLatestValues(selectors, row.AllTime, func(series *query.Series, timestamps []int64, values *codec.Column) error {
-		if newest, isListed := newestTimestamps[string(series.Name)]; isListed && timestamps[0] > newest {
+		if newest, isListed := newestTimestamps[string(series.Name)]; isListed && (timestamps[0] > newest || kinds[string(series.Name)] == kindNull) {
 			kinds[string(series.Name)], newestTimestamps[string(series.Name)] = kindFloat+valueKind(values.Kinds[0].Type()), timestamps[0]
 		}
 		return nil
 	})
-	return kinds, err
+	if err != nil {
+		return nil, err
+	}
+	return kinds, x.addNumberKinds(kinds, selectors, slices.DeleteFunc(names, func(name string) bool { return kinds[name] != kindNull }))
 }
 
 // listWildcardKinds is listFieldKinds for a wildcard in a numeric function. Such a function ignores the strings of a field that has
 // a number, so a field whose newest reading is no number gets the kind of its newest number, if it has one.
 func (x *execution) listWildcardKinds(selectors selectorUnion) (map[string]valueKind, error) {
 	kinds, err := x.listFieldKinds(selectors)
+	if err != nil {
+		return nil, err
+	}
 	var others []string
 	for name, kind := range kinds {
 		if kind > kindUnsigned {
 			others = append(others, name)
 		}
 	}
-	if err != nil || len(others) == 0 {
-		return kinds, err
-	}
-	matcher, err := matchAny(row.FieldLabel, others)
-	if err != nil {
-		return nil, err
-	}
+	return kinds, x.addNumberKinds(kinds, selectors, others)
+}
+
+// addNumberKinds sets the kind of each field in names to that of its newest number or boolean, from readings or rollups.
+// Of the kinds in several measurements, the least counts.
+func (x *execution) addNumberKinds(kinds map[string]valueKind, selectors selectorUnion, names []string) error {
 	aggregation := aggregate.Aggregation{
 		Functions: []aggregate.Function{aggregate.FunctionLast}, Grouping: &aggregate.Grouping{Labels: []string{row.FieldLabel, row.MeasurementLabel}},
 	}
-	request := x.prepareRead(narrowSelectors(selectors, matcher), row.AllTime)
-	return kinds, x.service.Aggregate(x.ctx, request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
-		kinds[string(series.Name)] = min(kinds[string(series.Name)], convertNumber(buckets[0].Last.Kind, buckets[0].Last.Bits).kind)
-		return nil
-	})
+	for chunk := range slices.Chunk(names, maxFieldsPerKindRead) {
+		matcher, err := matchAny(row.FieldLabel, chunk)
+		if err != nil {
+			return err
+		}
+		request := x.prepareRead(narrowSelectors(selectors, matcher), row.AllTime)
+		err = x.service.Aggregate(x.ctx, request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
+			name, kind := string(series.Name), convertNumber(buckets[0].Last.Kind, buckets[0].Last.Bits).kind
+			kinds[name] = min(cmp.Or(kinds[name], kind), kind)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
