@@ -48,5 +48,11 @@ A merge after 10 minutes removes 8 bytes of each. Readings per server CPU second
 
 Three random runs through a rolling upgrade from 0.6.0, with changes of floors and selectors and with deletions, found no false confirmation and no revived reading. Of the retried lines that were stored before the upgrade, 243 of 536 got the conservative answer `retention`.
 
+`TestRetriesApplyOnceAcrossTheUpgradeToFormat7` runs the model on three nodes of 0.6.0, upgrades one at a time, and retries after the raise and after a restore. A row that the first answer has refused may be stored by a retry, once.
+A stored row may be reported only with the cause `retention`, and only below the floor of the upgrade. Two retries of a batch must agree, and none may undo a correction or a deletion.
+It failed for both planted bugs: a shard that ignores its unlisted floor, and one that takes a record of 0.6.0 for proof that all rows are stored.
+Its workload avoids three open bugs: 0.6.0 always has a selector, its batches are retried under their own scope, and in a mixed cluster a [batch of the Go client](go-client-kept-row-during-upgrade.md) has one row.
+It sends no retry before the raise.
+
 **Tests.** `TestRetriesGetTheirFirstAnswerAcrossRetentionScopesAndARestore` (a model that tolerates no differing answer), `TestRetryClaimsOnlyWhatTheRecordsOfItsBatchShow`, `TestBatchIDLastsUntilTheRollupsFloor`,
 `TestOnlyTheFloorOfAShardRefusesRows`, `TestRowIsNotRefusedForAnUncommittedFloor`. The churn workload again retries every batch, at any age, and requires 204.

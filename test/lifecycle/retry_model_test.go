@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,7 @@ import (
 const (
 	modelTurbineCount = 6
 	modelDayCount     = 40
+	unusedSelector    = "unused"
 )
 
 // modelRow identifies one reading. Its timestamp is unique to its batch.
@@ -40,6 +42,12 @@ type modelBatch struct {
 	usesGoClient, isAtomic bool
 	// refusedIndexes are the rows that the first answer did not confirm.
 	refusedIndexes []int
+	// predatesFormat7 means that the batch has no record of its expired rows, and is identified by the scope of the token at tokenIndex.
+	predatesFormat7 bool
+	tokenIndex      int
+	// lastRefusedIndexes are those of the last retry of such a batch, if isRetried.
+	lastRefusedIndexes []int
+	isRetried          bool
 }
 
 // retryModel requires that every retry gets the first answer of its batch, and changes nothing.
@@ -54,17 +62,38 @@ type retryModel struct {
 	// values has the readings that were confirmed and not deleted, expired ones too.
 	values       map[modelRow]int64
 	floorAgeDays int
+	step         int
 	// retryCounts counts the retried rows below the floor, by whether the first answer has refused them.
 	retryCounts map[bool]int
+	// isBeforeFormat7 holds while a node runs 0.6.0, and isUpgrading once another does not. upgradeFloor is the readings floor at the end of that time.
+	isBeforeFormat7, isUpgrading bool
+	upgradeFloor                 int64
+	// lastMessage is the last answer to line protocol.
+	lastMessage string
 }
 
-func (m *retryModel) startCluster(backup string) {
-	m.cluster = harness.Start(m.t, harness.Options{Nodes: 1, Shards: 3, Flags: []string{"--seal-size", "64KiB"}, Backup: backup})
+func newRetryModel(t *testing.T, seed uint64, options harness.Options) *retryModel {
+	m := &retryModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), values: map[modelRow]int64{}, floorAgeDays: modelDayCount - 10, retryCounts: map[bool]int{}}
+	m.startCluster(options)
+	return m
+}
+
+// selectTokenIndex takes nil for a write without a batch ID.
+func (m *retryModel) selectTokenIndex(batch *modelBatch) int {
+	if batch != nil && batch.predatesFormat7 {
+		return batch.tokenIndex
+	}
+	return m.random.IntN(len(m.tokens))
+}
+
+func (m *retryModel) startCluster(options harness.Options) {
+	options.Shards, options.Flags = 3, []string{"--seal-size", "64KiB"}
+	m.cluster = harness.Start(m.t, options)
 	node := m.cluster.Nodes[0]
 	createToken := func(arguments ...string) string {
 		return strings.TrimSpace(requireOutput(m.t, node, "", append([]string{"token", "create", "--role"}, arguments...)...))
 	}
-	if backup == "" {
+	if options.Backup == "" {
 		m.tokens = []string{createToken("admin")}
 	} else {
 		content, err := os.ReadFile(filepath.Join(node.DataDirectory, "admin-token"))
@@ -81,15 +110,18 @@ func (m *retryModel) startCluster(backup string) {
 }
 
 // sendLines returns the indexes of the rows that the answer does not confirm.
-func (m *retryModel) sendLines(request apiclient.WriteRequest, rowCount int) (refusedIndexes []int) {
+func (m *retryModel) sendLines(batch *modelBatch, request apiclient.WriteRequest, rowCount int) (refusedIndexes []int) {
 	var result apiclient.WriteResult
 	m.cluster.WaitUntil("the write has a final result", func() error {
-		if result = m.clients[m.random.IntN(len(m.clients))].Write(m.cluster.Nodes[0].URL, request); result.Status == http.StatusServiceUnavailable {
+		if result = m.clients[m.selectTokenIndex(batch)].Write(m.cluster.Nodes[0].URL, request); result.Status == http.StatusServiceUnavailable {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil
 	})
-	if result.Status != http.StatusNoContent && len(result.InvalidLines) == 0 || request.RefusesPartialWrite && strings.Contains(result.Message, "partial write") {
+	m.lastMessage = result.Message
+	// The retry of a batch from before format version 7 may report a stored line as expired, and is then a partial write.
+	isAtomic := request.RefusesPartialWrite && !batch.isRetried
+	if result.Status != http.StatusNoContent && len(result.InvalidLines) == 0 || isAtomic && strings.Contains(result.Message, "partial write") {
 		m.t.Fatalf("batch %q got %+v, expected status 204 or invalid lines, and no partial write with accept_partial=false", request.BatchID, result)
 	}
 	for index := range rowCount {
@@ -101,7 +133,7 @@ func (m *retryModel) sendLines(request apiclient.WriteRequest, rowCount int) (re
 }
 
 func (m *retryModel) sendThroughClient(batch *modelBatch) (refusedIndexes []int) {
-	writer, err := goclient.New(goclient.Config{URLs: m.cluster.URLs(), Token: m.tokens[m.random.IntN(len(m.tokens))]})
+	writer, err := goclient.New(goclient.Config{URLs: m.cluster.URLs(), Token: m.tokens[m.selectTokenIndex(batch)]})
 	m.requireNoError(err)
 	encoded := goclient.Batch{ID: batch.id}
 	for _, current := range batch.rows {
@@ -135,7 +167,7 @@ func (m *retryModel) sendBatch(batch *modelBatch) (refusedIndexes []int) {
 	for _, current := range batch.rows {
 		request.Body = append(request.Body, current.formatLine(1)...)
 	}
-	return m.sendLines(request, len(batch.rows))
+	return m.sendLines(batch, request, len(batch.rows))
 }
 
 // writeBatch sends a new batch, and returns the rows that the answer confirms.
@@ -145,6 +177,12 @@ func (m *retryModel) writeBatch() (confirmed []modelRow) {
 	for _, turbine := range m.random.Perm(modelTurbineCount)[:1+m.random.IntN(4)] {
 		timestamp := computeMidnight(1 + m.random.IntN(modelDayCount)).Add(time.Duration(len(m.batches)) * time.Second).UnixNano()
 		batch.rows = append(batch.rows, modelRow{fmt.Sprint("t", turbine), fmt.Sprint("x", m.random.IntN(2)), timestamp})
+	}
+	if m.isBeforeFormat7 {
+		batch.tokenIndex, batch.predatesFormat7 = m.selectTokenIndex(nil), true
+		if m.isUpgrading && batch.usesGoClient { // See TestKnownIssueGoClientReportsAKeptRowAsExpiredDuringTheUpgrade.
+			batch.rows = batch.rows[:1]
+		}
 	}
 	m.batches = append(m.batches, batch)
 	batch.refusedIndexes = m.sendBatch(batch)
@@ -162,7 +200,36 @@ func (m *retryModel) isBelowFloor(subject modelRow) bool {
 	return subject.timestamp < computeMidnight(m.floorAgeDays).UnixNano()
 }
 
-func (m *retryModel) retryBatch(batch *modelBatch) {
+// retryEarlierBatch retries a batch from before format version 7, and returns the rows that the retry stores.
+// Those are rows that all earlier answers have refused. Only below upgradeFloor may it report a stored row, and only as expired.
+func (m *retryModel) retryEarlierBatch(batch *modelBatch) (confirmed []modelRow) {
+	wasRetried := batch.isRetried
+	batch.isRetried, m.lastMessage = true, ""
+	actual := m.sendBatch(batch)
+	if wasRetried && !slices.Equal(actual, batch.lastRefusedIndexes) {
+		m.t.Fatalf("the retry of %+v refused the rows %v, expected those of the previous retry: %s", batch, actual, m.lastMessage)
+	}
+	batch.lastRefusedIndexes = actual
+	for index, current := range batch.rows {
+		switch wasRefused, isRefused := slices.Contains(batch.refusedIndexes, index), slices.Contains(actual, index); {
+		case wasRefused && !isRefused:
+			batch.refusedIndexes = slices.DeleteFunc(batch.refusedIndexes, func(refused int) bool { return refused == index })
+			m.values[current], confirmed = 1, append(confirmed, current)
+		case !wasRefused && isRefused:
+			if current.timestamp >= m.upgradeFloor || strings.Contains(m.lastMessage, "nothing was stored") ||
+				m.lastMessage != "" && !regexp.MustCompile(fmt.Sprintf(`"line":%d,[^}]*"retention"`, index+1)).MatchString(m.lastMessage) {
+				m.t.Fatalf("the retry of %+v refused the stored row %d, expected that only below %d and with the cause retention: %s", batch, index, m.upgradeFloor, m.lastMessage)
+			}
+		}
+	}
+	return confirmed
+}
+
+// retryBatch returns the rows that the retry stores.
+func (m *retryModel) retryBatch(batch *modelBatch) (confirmed []modelRow) {
+	if batch.predatesFormat7 {
+		return m.retryEarlierBatch(batch)
+	}
 	if actual := m.sendBatch(batch); !slices.Equal(actual, batch.refusedIndexes) {
 		m.t.Fatalf("the retry of %+v refused the rows %v, expected those of the first answer", batch, actual)
 	}
@@ -171,12 +238,13 @@ func (m *retryModel) retryBatch(batch *modelBatch) {
 			m.retryCounts[slices.Contains(batch.refusedIndexes, index)]++
 		}
 	}
+	return nil
 }
 
 // correctRow writes another value without a batch ID, and returns the row if the answer confirms it.
 func (m *retryModel) correctRow(corrected modelRow) (confirmed []modelRow) {
 	value := m.values[corrected] + 2
-	if refusedIndexes := m.sendLines(apiclient.WriteRequest{Body: []byte(corrected.formatLine(value))}, 1); len(refusedIndexes) > 0 {
+	if refusedIndexes := m.sendLines(nil, apiclient.WriteRequest{Body: []byte(corrected.formatLine(value))}, 1); len(refusedIndexes) > 0 {
 		return nil
 	}
 	m.values[corrected] = value
@@ -198,8 +266,10 @@ func (m *retryModel) runStep() (confirmed []modelRow) {
 	}
 	batch := m.batches[m.random.IntN(len(m.batches))]
 	switch {
+	case choice < 28 && m.isBeforeFormat7: // 0.6.0 guesses the answer to a retry.
+		return m.writeBatch()
 	case choice < 28:
-		m.retryBatch(batch)
+		return m.retryBatch(batch)
 	case choice < 34:
 		return m.correctRow(batch.rows[0])
 	case choice < 38:
@@ -209,48 +279,57 @@ func (m *retryModel) runStep() (confirmed []modelRow) {
 	default:
 		m.floorAgeDays = max(1, m.floorAgeDays-m.random.IntN(4))
 		selectors := []string{"none", "x0", `{turbine=~"t[0-2]"}`, `{_measurement="m"}`}
+		if m.isBeforeFormat7 { // Without a selector, 0.6.0 forgets batch IDs: TestKnownIssueRetryOfABatchThatAnEarlierReleaseHasForgotten.
+			selectors[0] = unusedSelector
+		}
 		m.postForm("retention", url.Values{"readings": {formatPeriod(m.floorAgeDays)}, "keep": {selectors[m.random.IntN(len(selectors))]}})
 	}
 	return nil
 }
 
 // requireValues requires that every reading has the model's value. Below the floor, only the confirmed rows must still be readable.
-func (m *retryModel) requireValues(step int, confirmed []modelRow) {
+func (m *retryModel) requireValues(confirmed []modelRow) {
 	readings, err := m.clients[0].ReadReadings(m.cluster.Nodes[0].URL, apiclient.Query{Selector: `{_measurement="m"}`})
 	m.requireNoError(err)
 	missing := maps.Clone(m.values)
 	for _, reading := range readings {
 		stored := modelRow{reading.Tags["turbine"], reading.Field, reading.Timestamp}
 		if reading.Value != missing[stored] {
-			m.t.Fatalf("after step %d, %+v is %v, expected %d (0 is absent)", step, stored, reading.Value, missing[stored])
+			m.t.Fatalf("after step %d, %+v is %v, expected %d (0 is absent)", m.step, stored, reading.Value, missing[stored])
 		}
 		delete(missing, stored)
 	}
 	for absent := range missing {
 		if !m.isBelowFloor(absent) || slices.Contains(confirmed, absent) {
-			m.t.Fatalf("after step %d, %+v is absent, expected %d", step, absent, missing[absent])
+			m.t.Fatalf("after step %d, %+v is absent, expected %d", m.step, absent, missing[absent])
 		}
 	}
 }
 
-func TestRetriesGetTheirFirstAnswerAcrossRetentionScopesAndARestore(t *testing.T) {
-	const seed, stepCount = 0, 200
-	m := &retryModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), values: map[modelRow]int64{}, floorAgeDays: modelDayCount - 10, retryCounts: map[bool]int{}}
-	m.startCluster("")
-	m.postForm("retention", url.Values{"readings": {formatPeriod(m.floorAgeDays)}})
-	for step := range 2 * stepCount {
-		if step == stepCount {
-			backup := t.TempDir()
-			requireOutput(t, m.cluster.Nodes[0], "000001-", "backup", backup, "--token", m.tokens[0])
-			m.startCluster(backup)
-		}
-		m.requireValues(step, m.runStep())
+func (m *retryModel) runSteps(stepCount int) {
+	for range stepCount {
+		m.requireValues(m.runStep())
+		m.step++
 	}
+}
+
+// runAcrossARestore runs stepCount steps before a restore and after it, and then retries every batch.
+func (m *retryModel) runAcrossARestore(stepCount int) {
+	m.runSteps(stepCount)
+	backup := m.t.TempDir()
+	requireOutput(m.t, m.cluster.Nodes[0], "000001-", "backup", backup, "--token", m.tokens[0])
+	m.startCluster(harness.Options{Nodes: 1, Backup: backup})
+	m.runSteps(stepCount)
 	for _, batch := range m.batches {
-		m.retryBatch(batch)
+		m.requireValues(m.retryBatch(batch))
 	}
-	m.requireValues(2*stepCount, nil)
 	if m.retryCounts[false] == 0 || m.retryCounts[true] == 0 {
-		t.Errorf("%d stored and %d refused rows below the floor were retried, expected some of both", m.retryCounts[false], m.retryCounts[true])
+		m.t.Errorf("%d stored and %d refused rows below the floor were retried, expected some of both", m.retryCounts[false], m.retryCounts[true])
 	}
+}
+
+func TestRetriesGetTheirFirstAnswerAcrossRetentionScopesAndARestore(t *testing.T) {
+	m := newRetryModel(t, 0, harness.Options{Nodes: 1})
+	m.postForm("retention", url.Values{"readings": {formatPeriod(m.floorAgeDays)}})
+	m.runAcrossARestore(200)
 }
