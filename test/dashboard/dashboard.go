@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -272,15 +273,13 @@ func (w *Workload) VerifyAllNodes(urls []string, timeout time.Duration) error {
 	return nil
 }
 
-// VerifyFullQuery is VerifyAllNodes for a cluster under load, which admits few long queries.
-// It sends only the query of all data, and timeout applies to each answer.
-func (w *Workload) VerifyFullQuery(urls []string, timeout time.Duration) error {
-	queries := []*query{w.buildFullQuery()}
-	for _, baseURL := range urls {
-		for _, isFollower := range []bool{false, true} {
-			if err := w.verifyLastVersions(baseURL, queries, isFollower, time.Now().Add(timeout)); err != nil {
-				return err
-			}
+// VerifyUnderLoad is VerifyAllNodes for a cluster under load, which admits few long queries. Every node must answer the query of
+// all data at both consistency levels. Each other query goes to one node and level, in turn. timeout applies to each answer.
+func (w *Workload) VerifyUnderLoad(urls []string, timeout time.Duration) error {
+	targetCount, queries := 2*len(urls), w.drawEachKind()
+	for index, q := range append(slices.Repeat(queries[:1], targetCount), queries[1:]...) {
+		if err := w.verifyLastVersions(urls[index/2%len(urls)], []*query{q}, index%2 == 1, time.Now().Add(timeout)); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -35,7 +35,7 @@ func startDashboards(t *testing.T, cluster *harness.Cluster, options dashboard.O
 }
 
 // finishDashboards ends the workload on a cluster without faults, and requires that no answer was wrong.
-// Every node must answer the query of all data while the other workloads run. The remaining queries follow finishOthers,
+// Each kind of query must be answered while the other workloads run. Their repetition on every node follows finishOthers,
 // because nodes that writes saturate admit too few long queries for them.
 func finishDashboards(t *testing.T, cluster *harness.Cluster, dashboards *dashboard.Workload, finishOthers func()) {
 	t.Helper()
@@ -49,8 +49,8 @@ func finishDashboards(t *testing.T, cluster *harness.Cluster, dashboards *dashbo
 		}
 	}
 	startTime := time.Now()
-	requireNoError(t, dashboards.VerifyFullQuery(cluster.URLs(), harness.Timeout))
-	t.Logf("all nodes answered the full query under load in %v", time.Since(startTime))
+	requireNoError(t, dashboards.VerifyUnderLoad(cluster.URLs(), harness.Timeout))
+	t.Logf("the last queries were answered under load in %v", time.Since(startTime))
 	finishOthers()
 	requireNoError(t, dashboards.VerifyAllNodes(cluster.URLs(), harness.Timeout))
 }
