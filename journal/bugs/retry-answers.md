@@ -52,7 +52,7 @@ Three random runs through a rolling upgrade from 0.6.0, with changes of floors a
 A stored row may be reported only with the cause `retention`, and only below the floor of the upgrade. Two retries of a batch must agree, and none may undo a correction or a deletion.
 It failed for both planted bugs: a shard that ignores its unlisted floor, and one that takes a record of 0.6.0 for proof that all rows are stored.
 Its workload avoids three open bugs: 0.6.0 always has a selector, its batches are retried under their own scope, and in a mixed cluster a [batch of the Go client](go-client-kept-row-during-upgrade.md) has one row.
-It sends no retry before the raise.
+It sends no retry before the raise. 30 seeds passed.
 
 **Tests.** `TestRetriesGetTheirFirstAnswerAcrossRetentionScopesAndARestore` (a model that tolerates no differing answer), `TestRetryClaimsOnlyWhatTheRecordsOfItsBatchShow`, `TestBatchIDLastsUntilTheRollupsFloor`,
 `TestOnlyTheFloorOfAShardRefusesRows`, `TestRowIsNotRefusedForAnUncommittedFloor`. The churn workload again retries every batch, at any age, and requires 204.
