@@ -49,6 +49,9 @@ var mutants = []mutant{
 	{"joint quorum counts only the old voters", "replication/consensus.TestJointMembershipCommitsAndElectsWithExactlyItsQuorums", true, []substitution{
 		{"replication/consensus/quorum.go", "oldMargin > 0 && newMargin > 0", "oldMargin > 0"},
 	}},
+	{"lost majority ignores an unreported removal", "replication/consensus.TestLossOfTheMajorityAfterARemovalWaitsForTheOperator", false, []substitution{
+		{"replication/consensus/quorum.go", "len(m.Voters) > 2 && ", "false && "},
+	}},
 	{"any voter leaves a joint membership", "replication/consensus.TestThirdVoterIsRemovedOnlyAfterTheJointMembershipHasEnded", false, []substitution{
 		{"replication/consensus/membership.go", "case current.Incoming != 0 && id != current.Outgoing", "case false && id != current.Outgoing"},
 	}},

@@ -36,6 +36,19 @@ func (m Membership) hasMajority(ids []topology.ReplicaID) bool {
 	return m.HasQuorum(func(id topology.ReplicaID) bool { return slices.Contains(ids, id) })
 }
 
+// canCommitWithOnly reports whether ids include a quorum of m, or of the voters that remain after the next removal.
+// A removal takes effect once it is appended, so no other replica needs to know of it. A group of two voters does not shrink.
+func (m Membership) canCommitWithOnly(ids []topology.ReplicaID) bool {
+	removable := m.Voters
+	if m.Incoming != 0 {
+		removable = []topology.ReplicaID{m.Outgoing, m.Incoming}
+	}
+	return m.hasMajority(ids) || len(m.Voters) > 2 && slices.ContainsFunc(removable, func(removed topology.ReplicaID) bool {
+		remaining := slices.DeleteFunc(slices.Clone(m.Voters), func(id topology.ReplicaID) bool { return id == removed })
+		return Membership{Voters: remaining}.hasMajority(ids)
+	})
+}
+
 // hasQuorumOfFollowers reports whether this leader and the followers for which isIncluded holds are a quorum of membership.
 func (r *Replica) hasQuorumOfFollowers(membership Membership, isIncluded func(*progress) bool) bool {
 	return membership.HasQuorum(func(id topology.ReplicaID) bool {

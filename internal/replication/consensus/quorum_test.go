@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -159,4 +160,43 @@ func TestJointQuorumRestartsWithoutTheOtherZone(t *testing.T) {
 	c.vouch(A)
 	c.vouch(B)
 	c.requireProgress(A, B)
+}
+
+// A and one follower commit a removal, and then an entry that no other replica has. Both lose their disks.
+func TestLossOfTheMajorityAfterARemovalWaitsForTheOperator(t *testing.T) {
+	for _, test := range []struct{ outgoing, removed, follower topology.ReplicaID }{{C, C, D}, {C, D, C}, {0, C, D}, {0, B, C}} {
+		for _, isRemovalReported := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%+v, reported %t", test, isRemovalReported), func(t *testing.T) {
+				c := newJointCluster(t, test.outgoing)
+				c.proposeChange(A, Remove, test.removed)
+				if isRemovalReported {
+					isLost := func(id topology.ReplicaID) bool { return id == A || id == test.follower }
+					survivor := slices.DeleteFunc(slices.Clone(c.nodes[A].Membership().Voters), isLost)[0]
+					c.runHolding(MessageAppendResponse, A, survivor)
+				}
+				c.commit(A, test.follower)
+				c.dropMessages()
+				c.wipe(A)
+				c.wipe(test.follower)
+				c.requireNoLeader(A, B, C, D)
+				if !c.nodes[A].IsMajorityLost() {
+					t.Errorf("replica %v reports no lost majority", A)
+				}
+			})
+		}
+	}
+}
+
+// B holds the removal of C without knowing that it has committed, so the lost disk of C does not count.
+func TestLostDiskOfAReportedRemovalIsNoSecondLoss(t *testing.T) {
+	for _, outgoing := range []topology.ReplicaID{C, 0} {
+		c := newJointCluster(t, outgoing)
+		c.proposeChange(A, Remove, C)
+		c.runHolding(MessageAppendResponse, A, B)
+		c.dropMessages()
+		c.wipe(A)
+		c.wipe(C)
+		c.tick(10*electionTicks, A, B, C, D)
+		c.requireProgress(A, B, D)
+	}
 }

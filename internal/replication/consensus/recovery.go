@@ -426,7 +426,7 @@ func (r *Replica) IsMajorityLost() bool {
 		return false
 	}
 	membership := r.reportedMembership()
-	own := report{from: r.id, term: r.hard.Term, last: r.log.last(), hasLostData: r.hard.DataLoss != LossUnproven}
+	own := report{from: r.id, term: r.hard.Term, last: r.log.last(), latest: r.Membership(), hasLostData: r.hard.DataLoss != LossUnproven}
 	if r.hasNotVoted() {
 		own.flags = reportHasNotVoted
 	}
@@ -435,16 +435,21 @@ func (r *Replica) IsMajorityLost() bool {
 	// Term 0 is no evidence before the first election, or in a founder that has missed it.
 	hasLog := r.recovery.hasHadLeader || slices.ContainsFunc(reports, func(other report) bool { return other.last.Index > 0 })
 	var lost []topology.ReplicaID
+	newest := own
 	for _, report := range reports {
-		if membership.IsVoter(report.from) && (report.hasLostData || hasLog && report.term == 0 && report.flags&reportHasNotVoted == 0 || r.isProvenOld(report)) {
+		if report.hasLostData || hasLog && report.term == 0 && report.flags&reportHasNotVoted == 0 || r.isProvenOld(report) {
 			lost = append(lost, report.from)
+		}
+		if newest.last.IsOlderThan(report.last) {
+			newest = report
 		}
 	}
 	if isBeforeFirstTerm && r.config.RestoredTerm > 0 {
 		// The first election of a restored group needs every founder, so one that has never voted on its first disk proves that there was none.
-		return len(lost) > 0 && len(lost) == len(membership.Voters)
+		return len(membership.Voters) > 0 && !slices.ContainsFunc(membership.Voters, func(id topology.ReplicaID) bool { return !slices.Contains(lost, id) })
 	}
-	return membership.hasMajority(lost)
+	// The membership of the newest log may have committed, and so may a removal that only the lost disks held.
+	return membership.hasMajority(lost) || newest.latest.canCommitWithOnly(lost)
 }
 
 // isReportedMember is false for a replica that its group has removed, or that knows no group yet.
