@@ -26,7 +26,8 @@ So the promotion only gains a mark, and the sequence of a move, its resumption, 
   Without that step, the model finds a violation within 5,875 states.
 - **Healing.** A group can now lead without C and D. The removal of either awaited the other's confirmation, and a fifth voter needs the plain four first. The group would have kept two copies for good.
   So the removal of D needs no confirmations, and the planner chooses it if D is lost.
-- **Lost disks.** Two lost disks of four voters were no lost majority. A and B now are one.
+- **Lost disks.** Two lost disks of four voters were no lost majority. A and B now are one. [So are most other pairs](bugs/two-lost-disks-of-four-voters.md), which the first version missed.
+- **A recovering incoming voter.** Its poll awaits a lost C, so [it counts as lost too](bugs/incoming-voter-awaits-the-lost-outgoing-one.md).
 
 ## Checks
 

@@ -49,6 +49,8 @@ type modelGroup struct {
 	awaitsFounders bool
 	// outgoing and incoming are zero unless the membership is joint.
 	outgoing, incoming topology.ReplicaID
+	// polling is a replica that has lost its disk. It does not work until it is a voter of a group in which no voter is down.
+	polling topology.ReplicaID
 }
 
 // modelController is one term of the controller. A deposed one commits nothing, but goes on with its tasks.
@@ -152,13 +154,16 @@ func (s *controlSimulation) runFor(duration time.Duration) {
 func (s *controlSimulation) listWorking(shard topology.ShardID, replicas []topology.ReplicaID) []topology.ReplicaID {
 	return slices.DeleteFunc(slices.Clone(replicas), func(id topology.ReplicaID) bool {
 		node := s.nodes[id.Node()]
-		return node.isDown || node.hasFailedDisk || node.replicas[shard] != id
+		return node.isDown || node.hasFailedDisk || node.replicas[shard] != id || id == s.groups[shard].polling
 	})
 }
 
 // replicate elects a leader if a majority works, and lets it commit and send entries.
 func (s *controlSimulation) replicate(shard topology.ShardID) {
 	group := s.groups[shard]
+	if slices.Contains(group.voters, group.polling) && !slices.ContainsFunc(group.voters, func(id topology.ReplicaID) bool { return s.nodes[id.Node()].isDown }) {
+		group.polling = 0
+	}
 	voters := s.listWorking(shard, group.voters)
 	if !consensus.HasQuorum(group.voters, group.outgoing, group.incoming, func(id topology.ReplicaID) bool { return slices.Contains(voters, id) }) {
 		group.leader = 0
@@ -181,6 +186,7 @@ func (s *controlSimulation) replicate(shard topology.ShardID) {
 func (s *controlSimulation) describeReplica(shard topology.ShardID, id topology.ReplicaID) observation.ReplicaReport {
 	group := s.groups[shard]
 	report := observation.ReplicaReport{Shard: shard, ID: id, Term: 1, IsLeader: id == group.leader, LastIndex: group.matchIndexes[id]}
+	report.Conditions = (observation.Recovering | observation.Polling).If(id == group.polling)
 	if report.IsLeader {
 		report.CommitIndex, report.Voters, report.Learners = group.commitIndex, slices.Clone(group.voters), slices.Clone(group.learners)
 		report.Outgoing, report.Incoming = group.outgoing, group.incoming

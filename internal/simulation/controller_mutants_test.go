@@ -20,6 +20,9 @@ var controllerMutants = []mutant{
 	{"planner keeps a lost incoming voter", "simulation.TestControllerHealsAJointMembershipWithoutItsZone", false, []substitution{
 		{"cluster/placement/plan.go", "return removed != incoming && ", "return "},
 	}},
+	{"planner keeps an incoming voter that awaits a lost one", "simulation.TestControllerHealsAJointMembershipWhoseIncomingVoterPolls", false, []substitution{
+		{"cluster/placement/plan.go", "report.Has(observation.Polling) && isLost(leader.Outgoing)", "false"},
+	}},
 	{"controller updates a group of another version", "cluster/controller/rules.TestGroupUpdateFailsAfterAnotherChangeOfTheGroup", false, []substitution{
 		{"cluster/controller/rules/action.go", "if group.Version != a.Group.Version {", "if false {"},
 	}},

@@ -175,6 +175,16 @@ func TestControllerHealsThroughFaults(t *testing.T) {
 
 // Both replicas of a move are lost for good, so neither can confirm the removal of the other.
 func TestControllerHealsAJointMembershipWithoutItsZone(t *testing.T) {
+	checkHealingWithoutOutgoingVoter(t, func(s *controlSimulation, joint *modelGroup) { s.nodes[joint.incoming.Node()].isDown = true })
+}
+
+// The poll of the incoming voter awaits the outgoing one, whose removal awaits the confirmation of the incoming one.
+func TestControllerHealsAJointMembershipWhoseIncomingVoterPolls(t *testing.T) {
+	checkHealingWithoutOutgoingVoter(t, func(_ *controlSimulation, joint *modelGroup) { joint.polling = joint.incoming })
+}
+
+// checkHealingWithoutOutgoingVoter stops the outgoing node of a joint membership for good, calls failIncoming, and requires the cluster to heal.
+func checkHealingWithoutOutgoingVoter(t *testing.T, failIncoming func(s *controlSimulation, joint *modelGroup)) {
 	checkedCount := 0
 	for seed := range uint64(60) {
 		s := newControlSimulation(t, seed)
@@ -195,7 +205,8 @@ func TestControllerHealsAJointMembershipWithoutItsZone(t *testing.T) {
 		if joint == nil {
 			continue
 		}
-		s.nodes[joint.outgoing.Node()].isDown, s.nodes[joint.incoming.Node()].isDown = true, true
+		s.nodes[joint.outgoing.Node()].isDown = true
+		failIncoming(s, joint)
 		s.isLossy = false
 		s.runFor(controlTickInterval)
 		if slices.ContainsFunc(s.clusterMap.Groups, func(entry clustermap.Group) bool { return s.groups[entry.Shard].leader == 0 }) {

@@ -198,9 +198,10 @@ func (p *planner) planRepair(group *clustermap.Group) bool {
 	switch size := p.expectedSize(group.Shard); {
 	case len(group.Replicas) > size:
 		evicted = cmp.Or(p.findLostReplica(group), evicted, p.chooseSurplus(group))
-		incoming := p.observed.FindLeader(group.Shard).Incoming
-		if slices.Contains(group.Replicas, incoming) && p.isReplicaLost(incoming) { // Its removal is never blocked.
-			evicted = incoming
+		leader := p.observed.FindLeader(group.Shard)
+		incoming := leader.Incoming
+		if slices.Contains(group.Replicas, incoming) && (p.isReplicaLost(incoming) || IsIncomingBlocked(p.observed, leader, p.isReplicaLost)) {
+			evicted = incoming // Its removal is never blocked.
 		}
 		// With a second lost voter, only a new one can complete the confirmations of the removal.
 		if !IsRemovalBlocked(group.Replicas, evicted, incoming, p.isReplicaLost) {
@@ -272,4 +273,14 @@ func (p *planner) chooseSurplus(group *clustermap.Group) topology.ReplicaID {
 func IsRemovalBlocked(voters []topology.ReplicaID, removed, incoming topology.ReplicaID, isLost func(topology.ReplicaID) bool) bool {
 	working := slices.DeleteFunc(slices.Clone(voters), func(id topology.ReplicaID) bool { return id == removed || isLost(id) })
 	return removed != incoming && len(working) < consensus.CountRemovalConfirmations(len(voters)-1)
+}
+
+// IsIncomingBlocked reports whether the incoming voter of leader's joint membership polls while the outgoing one is lost.
+// Its poll awaits that voter, whose removal it therefore never confirms, so it counts as lost too.
+func IsIncomingBlocked(observed *observation.Snapshot, leader *observation.ReplicaReport, isLost func(topology.ReplicaID) bool) bool {
+	if leader.Incoming == 0 {
+		return false
+	}
+	report := observed.FindReplica(leader.Shard, leader.Incoming)
+	return report != nil && report.Has(observation.Polling) && isLost(leader.Outgoing)
 }

@@ -200,7 +200,10 @@ func (t taskStep) findStrayVoter() topology.ReplicaID {
 // isRemovalSuperseded reports whether the move would remove a working voter and keep a lost one, or needs a lost one to
 // confirm the removal. The move then ends with a surplus voter, and the planner removes or replaces the lost one.
 func (t taskStep) isRemovalSuperseded() bool {
-	isLost := func(id topology.ReplicaID) bool { return t.state.nodes.isReplicaLost(t.current, id) }
+	isOnLostNode := func(id topology.ReplicaID) bool { return t.state.nodes.isReplicaLost(t.current, id) }
+	isLost := func(id topology.ReplicaID) bool {
+		return isOnLostNode(id) || id == t.leader.Incoming && placement.IsIncomingBlocked(t.state.observed, t.leader, isOnLostNode)
+	}
 	return !isLost(t.group.Move.Remove) && slices.ContainsFunc(t.group.Members(), isLost) ||
 		placement.IsRemovalBlocked(t.group.Members(), t.group.Move.Remove, t.leader.Incoming, isLost)
 }
