@@ -12,3 +12,7 @@ A count of 0 is believed only from a volume that has shown another count, or aft
 **Cost.** 16 inodes plus 2 per replica, and a second `statfs` per measurement.
 
 **Tests.** `TestBallastReservesInodes`, `TestVolumeThatNeverReportsAFreeInodeHasNoShortage`, `TestNodeWithoutFreeInodesRestartsServesReadsAndDeletes`.
+
+**Second finding,** by the same kind of test. Two deletions in 24 shards flushed so many segments that they used up the ballast, and restarted nodes could not create a log file.
+The replicas' own files now leave 8 inodes, free or in the ballast, at the cost of one `statfs` per created file. A floor on the ballast alone would not hold: segments would take each inode that the log frees.
+At that floor, deletions still hide readings, but free no space until inodes are free. The test is `TestSegmentsLeaveInodesForTheLog`.

@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
+	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
 )
 
 // lifecycle opens, creates and drops this node's replicas.
@@ -42,7 +43,7 @@ func (h *Host) MarkNewShards(shards []topology.ShardID) {
 
 // openGroup opens a replica's store, and starts its log at the end of the segments.
 func (c *lifecycle) openGroup(key replicaKey) (*replayedGroup, error) {
-	opened, report, err := store.Open(c.options.FS, c.groupDirectory(key.shard, key.id), c.options.Shared)
+	opened, report, err := store.Open(diskspace.RetainInodes(c.options.FS), c.groupDirectory(key.shard, key.id), c.options.Shared)
 	if err != nil {
 		return nil, fmt.Errorf("open shard %d: %w", key.shard, err)
 	}
@@ -149,7 +150,9 @@ func (c *lifecycle) foundNextGroup() {
 	var report store.OpenReport
 	var err error
 	c.isFounding = true
-	c.env.Run(func() { opened, report, err = store.Open(c.options.FS, directory, c.options.Shared) }, func() {
+	c.env.Run(func() {
+		opened, report, err = store.Open(diskspace.RetainInodes(c.options.FS), directory, c.options.Shared)
+	}, func() {
 		c.isFounding = false
 		switch {
 		case err != nil:
@@ -180,7 +183,9 @@ func (c *lifecycle) createReplica(shard topology.ShardID) (topology.ReplicaID, C
 	var err error
 	condition := Condition(func() (bool, error) { return false, nil })
 	// A new directory takes several syncs, which must not delay the node's writes.
-	c.env.Run(func() { opened, report, err = store.Open(c.options.FS, directory, c.options.Shared) }, func() {
+	c.env.Run(func() {
+		opened, report, err = store.Open(diskspace.RetainInodes(c.options.FS), directory, c.options.Shared)
+	}, func() {
 		if err == nil && c.groups.find(shard) == nil {
 			created := c.newGroup(key, opened, report)
 			created.group.isNew = true

@@ -16,6 +16,9 @@ import (
 // InodeBallastName is the directory of the empty files that keep other programs from taking the inodes of Demand.FileCount.
 const InodeBallastName = "BALLAST-INODES"
 
+// retainedInodeCount is the number of inodes, free or in the ballast, that RetainInodes leaves to the log and the cluster map.
+const retainedInodeCount = 8
+
 // inodeBallast is a directory of empty files, one of which is removed when the creation of a file finds no free inode.
 type inodeBallast struct {
 	fileSystem vfs.FS
@@ -88,6 +91,44 @@ func (b *inodeBallast) releaseInode() bool {
 	b.isCountValid.Store(true)
 	// A journaling file system may reuse the inode only once the removal is durable.
 	return b.fileSystem.Remove(b.locateFile(names[0])) == nil && b.fileSystem.SyncDirectory(b.locateFile("")) == nil
+}
+
+// checkSurplus returns an error that matches syscall.ENOSPC unless a new file would leave retainedInodeCount inodes.
+// Free inodes count too: otherwise segments would take each one that the log frees, and the log would use up the ballast.
+func (b *inodeBallast) checkSurplus() error {
+	freeCount := b.countFreeInodes()
+	if freeCount > retainedInodeCount {
+		return nil
+	}
+	names, _ := b.fileSystem.List(b.locateFile("")) // A missing directory has no files.
+	if freeCount+int64(len(names)) > retainedInodeCount {
+		return nil
+	}
+	return fmt.Errorf("%w: the last %d inodes are reserved for the write-ahead log", syscall.ENOSPC, retainedInodeCount)
+}
+
+// RetainInodes returns fileSystem, in which Create leaves the inodes that a restart needs, if it is the result of Allocator.FS.
+func RetainInodes(fileSystem vfs.FS) vfs.FS {
+	if privileged, hasBallast := fileSystem.(ballastFS); hasBallast {
+		return inodeRetainingFS{privileged}
+	}
+	return fileSystem
+}
+
+type inodeRetainingFS struct{ ballastFS }
+
+func (s inodeRetainingFS) Create(path string) (file vfs.File, err error) {
+	var shortage error // It is not returned to openWritable, which would release the ballast for it.
+	file, err = s.openWritable(func(path string) (vfs.File, error) {
+		if shortage = s.ballast.inodes.checkSurplus(); shortage != nil {
+			return nil, nil
+		}
+		return s.FS.Create(path)
+	}, path)
+	if shortage != nil {
+		return nil, shortage
+	}
+	return file, err
 }
 
 // CheckInodes returns an error that matches syscall.ENOSPC if the last measurement found fewer free inodes than

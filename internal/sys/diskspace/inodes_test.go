@@ -57,6 +57,36 @@ func TestBallastReservesInodes(t *testing.T) {
 	}
 }
 
+func TestSegmentsLeaveInodesForTheLog(t *testing.T) {
+	const surplusCount = 3
+	_, disk := newTestAllocator()
+	limited := &inodeLimitedFS{FS: disk, maxFileCount: math.MaxInt32}
+	demand := testDemand
+	demand.FileCount = retainedInodeCount + surplusCount
+	allocator := NewAllocator(limited, "/")
+	allocator.SetDemand(demand)
+	requireError(t, allocator.ResizeBallast(), nil)
+	limited.maxFileCount = len(disk.ListFiles("/"))
+	storeFS := RetainInodes(allocator.FS())
+	for index := range surplusCount {
+		createFile(t, storeFS, fmt.Sprint("/segment", index))
+	}
+	for range 2 * retainedInodeCount { // No segment takes the inode of a removed log file.
+		_, err := storeFS.Create("/excess")
+		requireError(t, err, syscall.ENOSPC)
+		createFile(t, allocator.FS(), "/wal")
+		requireError(t, disk.Remove("/wal"), nil)
+	}
+	for index := range retainedInodeCount {
+		createFile(t, allocator.FS(), fmt.Sprint("/wal", index))
+	}
+	if actual := allocator.ballast.sizeBytes.Load(); actual < demand.computeBallastBytes() {
+		t.Fatalf("the ballast has %d bytes after a lack of inodes, expected at least %d", actual, demand.computeBallastBytes())
+	}
+	limited.maxFileCount = math.MaxInt32
+	createFile(t, storeFS, "/excess")
+}
+
 func TestVolumeThatNeverReportsAFreeInodeHasNoShortage(t *testing.T) {
 	allocator := NewAllocator(&inodeLimitedFS{FS: memfs.New()}, "/")
 	allocator.SetDemand(Demand{FileCount: 3})
