@@ -152,5 +152,26 @@ Thousands of readings per server CPU second on three nodes, alternately, beside 
 | 70,000 readings/s, ample disks | 479, 586, 534 | 520, 580, 556 |
 | 1 million readings/s on a shared tmpfs of 760 MiB, so that all credits are limited | 2,857, 2,406, 2,396 | 2,628, 2,496, 2,322 |
 
-**What remains.** A follower without which a shard commits nothing still receives the entries that it lacks, whatever its credit. A node's own leaders take their share anew for each batch, so
+**What remains.** A node's own leaders take their share anew for each batch, so
 they and its peers together can exceed its space for one heartbeat, by two thirds on three nodes. The other half of the margin must cover that. A segment is assumed to be no larger than its memtable.
+
+## A follower drops the batches that it cannot flush
+
+**Problem.** Leaders accept batches for an ample follower until they notice its failure. The other follower then received all of them, whatever its credit, and [filled its disk](bugs/burst-beside-a-dead-node.md).
+
+**Rule.** A follower ends an append before the first batch for which it lacks twice the size, beyond the space of its flushes and of half of control. For the protocol, the append was only shorter.
+
+| Choice | Reason |
+|---|---|
+| The follower decides | Only it knows what all leaders have sent. A second credit would need a field, and a share for each leader that one large batch exceeds |
+| It states level 3 for that replica while the batch does not fit | The leader would otherwise send the batch again with each heartbeat |
+| Unapplied entries count | A measurement sees their log frames, but no memtable yet |
+| Up to 64 KiB of batches in an append always pass, as does the metadata group | A small batch that was accepted just before another program filled the disk must not block a deletion |
+
+**Result.** Three processes on ext4 loop disks, of which one has 64 or 128 MiB and the others twice that; 12 shards, 12 clients with batches of 1 to 8 MB, a kill of a large node, its restart, and a deletion of everything.
+Before, 8 of 9 runs with 4 or 8 MB ended with 0 bytes free and a flush that failed each second. After, all of 10 runs ended `healthy`, without a failed flush.
+
+**Cost.** One division per received append, which was not timed. A shard whose next batch does not fit on the only remaining follower commits nothing until the failed node returns or space is freed, not even a deletion.
+If its leader is new, it serves no leader reads either. Before, such a batch could still commit if it fitted into the log alone.
+
+**What remains.** Appends of up to 64 KiB are not limited, nor is any before format version 7.

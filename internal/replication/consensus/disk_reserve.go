@@ -17,6 +17,8 @@ const (
 	DiskLow
 	// DiskExhausted means that further batches would take the space that a deletion needs. It requires topology.Format6.
 	DiskExhausted
+	// diskOverflowing is DiskExhausted for a replica that has dropped a batch, and would do so again. It requires topology.Format7.
+	diskOverflowing
 )
 
 // slowCommitFactor extends the pause of an exhausted follower while the others are only slow, as with a large batch.
@@ -63,12 +65,12 @@ type followerDisk struct {
 	waitTick uint64
 }
 
-// recordDiskLevel pauses an exhausted follower, unless commits have stopped without it. A follower that dropped entries by
-// itself would block the elections and the deletion behind them. Of several such followers, the most advanced resumes first.
+// recordDiskLevel pauses an exhausted follower, unless commits have stopped without it and it can store the next batch.
+// A longer pause would block the elections and the deletion behind that batch. Of several such followers, the most advanced resumes first.
 func (r *Replica) recordDiskLevel(p *progress, level DiskLevel) {
 	disk := &p.disk
 	disk.statedLevel = level
-	if disk.credit.isInsufficient {
+	if disk.credit.isInsufficient || level == diskOverflowing {
 		level = DiskExhausted
 	}
 	if disk.level != DiskExhausted || disk.commit != r.commit || r.commit == r.log.lastIndex() {
@@ -85,7 +87,7 @@ func (r *Replica) recordDiskLevel(p *progress, level DiskLevel) {
 	if level == DiskExhausted && r.expectsCommitWithout(p) {
 		timeoutTicks *= slowCommitFactor
 	}
-	disk.isPaused = level == DiskExhausted && (r.now-disk.waitTick < timeoutTicks || !r.Membership().IsVoter(p.id))
+	disk.isPaused = level == DiskExhausted && (r.now-disk.waitTick < timeoutTicks || disk.statedLevel == diskOverflowing || !r.Membership().IsVoter(p.id))
 }
 
 // expectsCommitWithout reports whether a majority without excluded works, and receives the first uncommitted entry.

@@ -9,6 +9,7 @@ type acknowledgment struct {
 	leader    topology.ReplicaID
 	index     topology.LogIndex
 	epoch     uint64
+	dropped   droppedBatch // Why the prefix is not longer.
 }
 
 // SegmentOffer is a leader's request to fetch the segment after the applied index.
@@ -85,8 +86,9 @@ func (r *Replica) sendHeartbeatResponse(m *Message, readRound uint64) {
 			response.Position.Index = declinesAsSlow
 		}
 	}
-	response.Position.Term = topology.Term(r.config.DiskLevel)
-	if r.config.DiskLevel != DiskAmple && response.Position.Index == 0 {
+	level := r.computeStatedLevel()
+	response.Position.Term = topology.Term(level)
+	if level != DiskAmple && response.Position.Index == 0 {
 		response.Position.Index = declinesAsSlow
 	}
 	r.send(response)
@@ -131,5 +133,5 @@ func (r *Replica) handleCommitNotice(notice Position) {
 }
 
 func (r *Replica) acknowledge(index topology.LogIndex, epoch uint64) {
-	r.acknowledgment = acknowledgment{isPending: true, leader: r.leader, index: max(index, r.acknowledgment.index), epoch: epoch}
+	r.acknowledgment = acknowledgment{isPending: true, leader: r.leader, index: max(index, r.acknowledgment.index), epoch: epoch, dropped: r.acknowledgment.dropped}
 }

@@ -192,7 +192,7 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 		// A lagging follower's rejection changes the epoch just before its first response to a new leader, who must not stream to a full disk.
 		if m.Epoch != 0 { // The response of HandleCongestion says nothing about the disk.
 			r.recordCredit(p, int64(m.Commit.Term))
-			r.recordDiskLevel(p, DiskLevel(min(m.Position.Term, topology.Term(DiskExhausted))))
+			r.recordDiskLevel(p, DiskLevel(min(m.Position.Term, topology.Term(diskOverflowing))))
 		}
 	}
 	if m.Epoch != p.epoch {

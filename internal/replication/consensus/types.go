@@ -118,7 +118,9 @@ type Config struct {
 	// MeasureDiskCredit, if set, returns the credit that this node states to leaders. DiskCredits has those of its followers.
 	MeasureDiskCredit func() int64
 	DiskCredits       DiskCredits
-	// IsBatch reports whether an entry holds readings. It is called only for a follower with DiskExhausted or a limited credit.
+	// MeasureDiskLimit, if set, returns the bytes of further batches that this node can log and flush, or UnlimitedCredit.
+	MeasureDiskLimit func() int64
+	// IsBatch reports whether an entry holds readings. It is called only while a node is short of disk space.
 	IsBatch func(*Entry) bool
 	// RestoredTerm is the term of the entries that a backup has supplied, or zero. No election takes place in it.
 	RestoredTerm topology.Term

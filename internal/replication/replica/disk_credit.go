@@ -25,6 +25,9 @@ const (
 type diskAccount struct {
 	// spareBytes is the measured space for entries, which the leaders on senderCount nodes share. senderCount is 0 before the first measurement.
 	spareBytes, senderCount int64
+	// flushableBytes is the measured space beyond that of flushes. Of it, the entries that were unapplied at the last
+	// ComputeDiskDemand need unappliedBytes for their segments.
+	flushableBytes, unappliedBytes int64
 	// These are totals of the log's frames. startedBytes and syncedBytes are current. The frames of tickBytes were synced before
 	// the last tick, so that maintenance.usedBytes has their entries. demandBytes and measuredBytes are the values of tickBytes
 	// at the last ComputeDiskDemand, and at the one that preceded the measurement.
@@ -49,11 +52,26 @@ func isWithinCredit(sizeBytes, creditBytes int64) bool {
 
 // measureDiskCredit implements consensus.Config.MeasureDiskCredit. It also limits the node's own leaders.
 func (s *groupSet) measureDiskCredit() int64 {
-	return s.disk.computeCredit(s.disk.startedBytes - s.disk.measuredBytes + int64(s.unsyncedBytes))
+	return s.disk.computeCredit(s.sumUnmeasuredBytes())
+}
+
+func (s *groupSet) sumUnmeasuredBytes() int64 {
+	return s.disk.startedBytes - s.disk.measuredBytes + int64(s.unsyncedBytes)
+}
+
+// measureDiskLimit implements consensus.Config.MeasureDiskLimit.
+func (s *groupSet) measureDiskLimit() int64 {
+	if s.measureDiskCredit() == consensus.UnlimitedCredit {
+		return consensus.UnlimitedCredit
+	}
+	return max((s.disk.flushableBytes-s.disk.unappliedBytes)/entryCopyCount-s.sumUnmeasuredBytes(), 1)
 }
 
 // recordEntrySpace takes the spare bytes for entries, which were measured after the last ComputeDiskDemand.
 func (s *groupSet) recordEntrySpace(spareBytes int64) {
+	if s.disk.senderCount == 0 { // Before the first measurement, no limit is known.
+		s.config.MeasureDiskLimit = s.measureDiskLimit
+	}
 	senders := make([]topology.NodeID, 0, 16)
 	for _, g := range s.sortedGroups {
 		if g.shard != topology.MetadataShard && g.leader != 0 && !slices.Contains(senders, g.leader.Node()) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 	"github.com/juniper-grid/sensorlog/internal/sys/diskspace"
@@ -130,6 +131,36 @@ func TestBurstDoesNotFillTheDiskOfAMinority(t *testing.T) {
 	m := newSmallDiskMesh(t, leaderNode)
 	if committedCount := m.runBurst(); committedCount != 15 {
 		t.Fatalf("%d batches are committed, expected all 15", committedCount)
+	}
+}
+
+// The leaders accept the burst for the ample follower, whose failure they have not yet noticed.
+func TestBurstBesideAFailedFollowerLeavesTheSpaceForFlushes(t *testing.T) {
+	m := newSmallDiskMesh(t, thirdNode)
+	for index := range 3 {
+		m.startBatch(remoteShard-1+topology.ShardID(index), smallDiskBytes/3)
+	}
+	m.disconnectNode(followerNode)
+	m.runHeartbeats(60)
+	small := m.nodes[thirdNode]
+	if freeBytes, _ := small.options.FS.FreeBytes("/"); freeBytes < small.maintenance.usedBytes {
+		t.Fatalf("%d bytes are free, expected at least the %d of the memtables", freeBytes, small.maintenance.usedBytes)
+	}
+	receivedCount := 0
+	small.config.IsBatch = func(entry *consensus.Entry) bool {
+		receivedCount++
+		return isBatchEntry(entry)
+	}
+	m.runHeartbeats(20)
+	if receivedCount > 0 {
+		t.Fatalf("the follower has received %d more entries, expected no repetition of a dropped batch", receivedCount)
+	}
+	small.options.FS.(*memfs.FS).SetCapacity(100 * smallDiskBytes)
+	m.runHeartbeats(20)
+	for shard := topology.ShardID(remoteShard - 1); shard <= remoteShard+1; shard++ {
+		if actual := m.findLeader(shard).groups.find(shard).core.SumUnappliedBytes(); actual != 0 {
+			t.Fatalf("shard %d has %d unapplied bytes after the disk has grown, expected 0", shard, actual)
+		}
 	}
 }
 

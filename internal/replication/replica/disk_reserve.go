@@ -31,13 +31,14 @@ const (
 
 // ComputeDiskDemand returns the free space that the node needs in order to free more. It precedes each measurement for RecordSpareBytes.
 func (h *Host) ComputeDiskDemand() diskspace.Demand {
-	h.disk.demandBytes = h.disk.tickBytes
+	h.disk.demandBytes, h.disk.unappliedBytes = h.disk.tickBytes, 0
 	var storedBytes, largestBytes int64
 	isFlushBlocked := false
 	for _, g := range h.sortedGroups {
 		isFlushBlocked = isFlushBlocked || g.isFlushFailing(h.now) && errors.Is(g.flushFailure.err, syscall.ENOSPC)
 		totalBytes, fileBytes := g.store.MeasureFiles()
 		storedBytes += totalBytes
+		h.disk.unappliedBytes += g.core.SumUnappliedBytes()
 		largestBytes = max(largestBytes, fileBytes)
 	}
 	demand := ComputeIdleDiskDemand(h.options.ControlBytes, len(h.sortedGroups), storedBytes, largestBytes)
@@ -77,6 +78,7 @@ func (h *Host) RecordSpareBytes(spare diskspace.SpareBytes) {
 	wasExhausted := h.config.DiskLevel == consensus.DiskExhausted
 	h.maintenance.sealOnExhaustedDisk()
 	h.recordEntrySpace(spare[diskspace.Backlog])
+	h.disk.flushableBytes = max(spare[diskspace.Reclaim], spare[diskspace.Backlog])
 	h.persistence.trimLog(spare[diskspace.Batch] < 0 || !isWithinCredit(scarceCreditBytes, h.disk.computeCredit(0)))
 	switch {
 	case spare[diskspace.Batch] >= 0:

@@ -187,6 +187,9 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 	if g.deposition.ignores(message, h.now) {
 		return
 	}
+	if shard != topology.MetadataShard { // Its entries are control records.
+		g.core.DropExcessBatches(message)
+	}
 	for i := range message.Entries {
 		entry := &message.Entries[i]
 		h.counters.ReceivedEntryBytes += int64(len(entry.Data))

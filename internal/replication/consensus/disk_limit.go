@@ -1,0 +1,61 @@
+package consensus
+
+import "github.com/juniper-grid/sensorlog/internal/cluster/topology"
+
+// A leader exceeds the credit of a follower without which it commits nothing. That follower alone knows what all leaders have sent,
+// so it drops the batches whose flush would not fit. For the protocol, the append was only shorter.
+
+// maxUncheckedBatchBytes is the size up to which the batches of an append count as control records. They then block no deletion
+// on a disk that another program has filled just after they were accepted.
+const maxUncheckedBatchBytes = 64 << 10
+
+// droppedBatch is the first entry that DropExcessBatches has last dropped, or the zero value.
+type droppedBatch struct {
+	position  Position
+	sizeBytes int64
+}
+
+// hasEntry reports whether the entry at position is in the log or committed.
+func (r *Replica) hasEntry(position Position) bool {
+	return position.Index <= r.commit || r.log.contains(position)
+}
+
+// DropExcessBatches precedes HandleMessage. It ends the entries of m before the first new batch that exceeds Config.MeasureDiskLimit.
+func (r *Replica) DropExcessBatches(m *Message) {
+	if len(m.Entries) == 0 || m.Kind != MessageAppend || m.Term < r.hard.Term || r.config.MeasureDiskLimit == nil {
+		return
+	}
+	limitBytes := r.config.MeasureDiskLimit()
+	if limitBytes == UnlimitedCredit || !r.config.Format.Allows(topology.Format7) {
+		return
+	}
+	var totalBytes int64
+	for offset := range m.Entries {
+		entry := &m.Entries[offset]
+		position := Position{Index: m.Position.Index + 1 + topology.LogIndex(offset), Term: entry.Term}
+		if r.hasEntry(position) || !r.config.IsBatch(entry) {
+			continue
+		}
+		if totalBytes += int64(len(entry.Data)); totalBytes > max(limitBytes, maxUncheckedBatchBytes) {
+			r.acknowledgment.dropped = droppedBatch{position: position, sizeBytes: int64(len(entry.Data))}
+			clear(m.Entries[offset:])
+			m.Entries = m.Entries[:offset]
+			return
+		}
+	}
+}
+
+// computeStatedLevel returns the level for a heartbeat response.
+func (r *Replica) computeStatedLevel() DiskLevel {
+	if dropped := r.acknowledgment.dropped; dropped.sizeBytes > 0 && !r.hasEntry(dropped.position) {
+		if limitBytes := r.config.MeasureDiskLimit(); limitBytes != UnlimitedCredit && limitBytes < dropped.sizeBytes {
+			return diskOverflowing
+		}
+	}
+	return r.config.DiskLevel
+}
+
+// SumUnappliedBytes returns the size of the entries that are in the log and not yet in a memtable.
+func (r *Replica) SumUnappliedBytes() int64 {
+	return r.log.sizeBytes(max(r.applied, r.log.base.Index), r.log.lastIndex())
+}
