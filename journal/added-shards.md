@@ -10,7 +10,7 @@ A model's review of the first design found two faults. A changed modulus applies
 | Question | Chosen | Rejected |
 |---|---|---|
 | When do reads include a new shard? | After its first election (*pending*, then *active*) | At once: every fleet-wide read would wait for the elections, and fail for as long as one founder is down |
-| How does a group start? | Three founders, as in a new cluster, of which [a majority suffices](first-election.md). Only in a pending shard does a missing replica not count as lost | One founder and two moves. It reuses the moves, but has a single copy for a while, and takes two moves per shard |
+| How does a group start? | Three founders, as in a new cluster, whose replicas start as recovering. Only in a pending shard does a missing replica not count as lost | One founder and two moves. It reuses the moves, but has a single copy for a while, and takes two moves per shard |
 | How does the directory start to use it? | One record in the table, after every shard has logged the count | A rebuild, which needs no new record. It raises the epoch, so one batch per node may get 503, and every cache is emptied |
 | Where does a shard keep the count? | In markers, which segments, transfers and backups already carry. They are the count's binary prefixes, so the greatest takes 15 lookups | A new log command with a footer field; a marker per count, which is quadratic |
 | How does a read state its count? | As a condition on the shard 2³² − 1, which 0.5.0 ignores | A new field: a node that still believes in format 5 could not send it |

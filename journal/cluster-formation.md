@@ -106,8 +106,6 @@ against 3, 2 and 1 controllers and 3 to 8 verdicts; it does not change the time 
 | If the map still lists the disk's ID | The same copies have that map |
 | **If this process drew the disk ID that the map lists** | Chosen. The evidence is in memory, which no restored disk brings back. It equals the trust in a valid witness |
 
-Such a replica now [starts as trusted](first-election.md), and polls nobody.
-
 The first build lost the mark when the pre-poll ended, and so skipped nothing. Only a count of the calls by path showed that.
 Marking the first processes in all runs of the simulation shifted the timing of every script. One then failed, because it ignores a refused drop of a leader. So the earlier runs are unchanged, and founding processes have their own, with extra faults in the first 300 ms. 2,000 seeds pass.
 

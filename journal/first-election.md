@@ -2,36 +2,50 @@
 
 ## Problem
 
-A group [waited for good](bugs/new-cluster-ready-before-its-controller.md) if one founder died before its first election. Two rules caused that, and each had a purpose:
+A group [waits for good](bugs/new-cluster-ready-before-its-controller.md) if one founder dies before its first election. Two rules cause that, and each has a purpose:
 
 | Rule | Purpose |
 |---|---|
 | A founder starts as recovering, and polls every peer | Its disk may be an empty or old copy of one that has voted |
-| The first election needs every vote | A founder in term 0 then proves that there was none, so the group forms even if both others have lost their disks |
+| The first election needs every vote | Every founder then has evidence of it, and one in term 0 on its first disk proves that there was none |
+
+**Both rules stay.** A founding by a majority was built in e9919f0a, and removed before its release, because it [let replicas diverge](bugs/majority-founding-left-no-evidence.md).
 
 ## Options
 
-| Option | Result of reasoning |
+| Option | Result |
 |---|---|
 | A majority of any replicas in term 0 | Unsafe with one old disk. A and B commit, A returns on a copy from before that, and founds a second history with C |
 | The controller forces the recovery of a pending shard | It leaves one copy for a while, and helps neither the metadata group nor a new cluster |
 | The controller excuses a dead founder in the map | The same for the metadata group, and it needs a second state for the time after the election |
-| **A process that is older than the group starts its replica as trusted, and a majority elects** | Chosen. It is plain Raft, which the Spin searches with `FOUNDING=0` cover, and it replaces the special case that skipped the placement |
+| A process that is older than the group starts its replica as trusted, and a majority elects after 3 s | Built and removed; see below |
+| **Every founder votes** | Chosen. The wait delays only groups that have never acknowledged a write, and a restart of the founder or a forced recovery ends it without loss |
 
-Such a process has promised nothing. The map shows that it is older: by the disk ID that it drew, or, for an added shard, by its process ID in the controller's observation before the addition.
-Another process that has run as its node meanwhile has polled every peer, which therefore distrust its lineage 0. After a restart it has a witness, like any replica, or it recovers.
+## The failed attempt
 
-A founder still waits 3 s for all votes. Safety does not need that; it keeps a normal start as it was, with the preferred leader and no lagging replica.
+A process that is older than its group has promised nothing. The map showed that age: by the disk ID that the process drew, or, for an added shard, by its process ID.
+Forty added shards served after 4.2 s beside a dead founder, and all 39 new clusters with a killed founder had leaders within 4 s, where 29 had stalled.
 
-## What no longer counts as evidence
+The election itself was plain Raft. The wrong guess was that the evidence of lost disks could be replaced case by case:
 
-| Before | Now |
+| Evidence that was lost | Replacement | How it failed |
+|---|---|---|
+| Beside a log, term 0 shows a lost disk | Not on a disk that the map lists, or on which the founder has run. Seeds 68 and 131 of the simulation each added a case | A founder that had never run its replica still counted as lost, so one further fault stopped the group |
+| An intact founder knows of the first election | The placement said that an added shard had been activated | A forced recovery of the metadata group can continue from the absent founder's map, in which the shard is pending |
+| The same in a new cluster | The disk IDs in the map | A copy from before the first vote has a listed ID. Beside one empty disk, the group elected a second leader of term 1 |
+
+2,500 seeds of the simulation passed. It never set the placement's new flag, and its loss of two nodes waited until every founder had its replicas, so it could not reach these states.
+
+## Repairs that were considered
+
+This is reasoning; none was built.
+
+| Repair | Why not |
 |---|---|
-| One founder in term 0 on its first disk proves that there was no election | It proves nothing, so two lost disks always wait for a forced recovery. Before the first election that loses nothing |
-| Beside a log, term 0 shows a lost disk | Not on a disk that the map lists, or on which the founder has already run. The first build exempted only reporters that were not recovering. In seed 68 of the simulation such a founder rebooted, another lost its disk, and the group waited. The second missed a founder whose first poll had not ended (seed 131) |
-| An empty replica of a shard that its own map lists as pending has lost nothing | The map may come from a founder that missed the activation. The poll reads the placement anyway, which now says that the shard has had a leader |
-
-A copy of a disk from between a replica's creation and its first vote is now an old disk without evidence. Releases before format 7 rely on the former rules, so the majority needs that version.
+| A forced recovery of the metadata group lists every pending shard, and raises its epoch | It fixes neither the new cluster nor the late founder that counts as lost |
+| A late founder does not count as lost | After a restart its empty replica looks like a deleted one. Letting it vote is the first option above |
+| Added shards serve only once every founder has a log | Safe, but they then wait for the dead founder again, unless the controller first replaces it. That is the most promising next attempt, and needs the simulation's coverage first |
+| A majority only for new clusters | They have the second history too |
 
 ## Restored groups keep the former rule
 
@@ -40,15 +54,8 @@ If they may, they can acknowledge writes and then lose their disks, and the thir
 A record in the cluster map does not help, because the metadata group may be on the same three nodes.
 
 The first case is documented, and its absence was [reported as a regression](bugs/restored-cluster.md). In the second an operator is present, and an empty node with the founder's name completes the group without a forced recovery.
-Shards that are added to a restored cluster start with a majority.
+The attempt therefore left restored groups alone. It missed that the same argument applies to every group.
 
 ## What remains
 
-- Beside a dead founder, another that restarted between the creation and its replica's first sync awaits it, as after a reboot.
-- A founder that has never run its replica counts as a lost disk once the controller has removed its disk ID, or its added shard has a log.
-- The Spin model's `FOUNDING=1` has the rules of restored groups. The new rules for lost disks are covered by scripted tests and 2,500 seeds of the simulation.
-
-## Cost
-
-Nothing on the path of a write or a query. Nine processes with 60 shards on four cores were ready after 1.74, 1.93 and 1.92 s, against 2.03, 2.03 and 1.91 s before, run alternately.
-Forty added shards served after 4.2 s beside a dead founder, and after 1.2 s without one.
+`TestKnownIssueNewGroupWaitsForADeadFounder`, `TestKnownIssueAddedShardWaitsForADeadFounder` and `TestKnownIssueRestoredGroupWaitsForADeadFounder`.

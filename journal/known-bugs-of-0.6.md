@@ -85,7 +85,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | A slow leader stays without writes, or with slow frames | Open | `TestKnownIssueSlowLeaderOfAShardWithoutWritesStays`. Slow frames have no test |
 | One leader assigns all new turbines | Partly fixed | The delay fell [from 4.5 to 1.3 s](../docs/scale.md#486-machines), on more machines; no test |
 | A forced recovery needs the node of a failed disk to be stopped | Partly fixed | `TestForcedRecoveryListsAShardBesideARunningNodeWithADiskError`. `TestKnownIssueForcedRecoveryOmitsAShardBesideARunningNodeWithAFullDisk` |
-| New groups wait for a dead founder | Partly fixed | `TestAddedShardsStartWithoutALostFounder`. `TestKnownIssueRestoredGroupWaitsForADeadFounder` |
+| New groups wait for a dead founder | Open | `TestKnownIssueAddedShardWaitsForADeadFounder`, and the same for new and restored groups. A founding by a majority [was unsafe](first-election.md) |
 | A repeated import of unsorted rows takes quadratic time | Fixed | `TestComparisonOfUnsortedRowsReadsTheStoredRangeTwice` |
 | One unavailable shard fails fleet-wide queries | No broken promise | [No partial answers](../docs/guarantees.md#promises) requires it. The failures without a fault at 100 M/s were not checked |
 | Probes sent each retry of an admin change to a paused node, or a deletion to the wrong side of a partition | Partly fixed | Already in 0.6.0, [only changes without a precondition or nonce probe](admin-changes.md#failover): `TestChangeSucceedsBehindProxiesWhoseFirstAttemptsFail`. The partition was not checked; no test |

@@ -46,8 +46,7 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	return n.Tokens.Confirm(ctx)
 }
 
-// awaitFirstController clears awaitsController. Until then, the loss of one founder delays the first election of the metadata group,
-// and prevents it in a restored cluster.
+// awaitFirstController clears awaitsController. Until then, the loss of one founder can leave the metadata group without a leader.
 func (n *Node) awaitFirstController(ctx context.Context) {
 	const attemptTimeout, retryDelay = time.Second, 20 * time.Millisecond
 	for ; n.awaitsController.Load() && ctx.Err() == nil; rpc.Sleep(ctx, retryDelay) {

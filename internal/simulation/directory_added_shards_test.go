@@ -104,11 +104,6 @@ func (r *directoryRun) addShards(founders [][]topology.NodeID, onActivation func
 		added = append(added, shard)
 	}
 	r.view.placement, r.view.founders, r.view.founding, r.view.pendingShards = placement, placement, placement, added
-	for _, n := range r.nodes {
-		if n.process != nil {
-			n.process.host.MarkNewShards(added)
-		}
-	}
 	r.waitUntil(func() bool {
 		return !slices.ContainsFunc(append(added, topology.MetadataShard), func(shard topology.ShardID) bool { return r.findLeader(shard) == nil })
 	}, func() {

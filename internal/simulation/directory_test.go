@@ -408,18 +408,9 @@ func (r *directoryRun) waitUntil(isDone func() bool, next func()) {
 
 func (r *directoryRun) areNodesCurrent() bool {
 	return !slices.ContainsFunc(r.nodes, func(n *node) bool {
-		if n.process == nil || r.now < n.pausedUntil {
-			return true
-		}
-		// An added shard may be active before this node has created its replica.
-		foundedCount := 0
-		for _, founders := range r.view.founders {
-			if slices.Contains(founders, n.id) {
-				foundedCount++
-			}
-		}
-		statuses := n.process.host.Status()
-		return len(statuses) < foundedCount || slices.ContainsFunc(statuses, func(status replica.Status) bool { return status.IsRecovering || status.LastIndex == 0 })
+		return n.process == nil || r.now < n.pausedUntil || slices.ContainsFunc(n.process.host.Status(), func(status replica.Status) bool {
+			return status.IsRecovering || status.LastIndex == 0 // A first election needs every founder.
+		})
 	})
 }
 

@@ -22,7 +22,7 @@ var mutants = []mutant{
 		{"replication/consensus/placement.go", "!membership.HasQuorum(isTrusted)", "isTrusted == nil"},
 	}},
 	{"any empty disk founds without the placement", "simulation.TestFormerVotersOnDisksFromBeforeTheFoundingElectNoLeader", false, []substitution{
-		{"replication/replica/open.go", "hasLostData || !h.options.IsFoundingProcess", "false"},
+		{"replication/replica/open.go", "if h.options.IsFoundingProcess {", "if true {"},
 	}},
 	{"repeated poll forgets a reported commit", "replication/consensus.TestRepeatedPollKeepsTheReportedCommit", false, []substitution{
 		{"replication/consensus/recovery.go", "floor := state.reportedCommit", "floor := Position{}"},
@@ -252,11 +252,8 @@ var mutants = []mutant{
 		{"replication/consensus/recovery.go", " || r.IsMajorityLost() || r.needsPlacement() {", " || r.needsPlacement() {"},
 		{"replication/consensus/placement.go", " && !r.IsMajorityLost()", ""},
 	}},
-	{"first election needs only a majority before format 7", "replication/consensus.TestFirstElectionNeedsEveryFounder", false, []substitution{
-		{"replication/consensus/election.go", "if r.awaitsEveryFounder() {", "if false {"},
-	}},
-	{"a founder in term 0 proves that there was no election", "replication/consensus.TestFounderThatMissedTheFirstElectionFoundsNoSecondHistory", false, []substitution{
-		{"replication/consensus/recovery.go", "isBeforeFirstTerm && r.config.RestoredTerm > 0", "isBeforeFirstTerm"},
+	{"first election needs only a majority", "replication/consensus.TestFirstElectionNeedsEveryFounder", true, []substitution{
+		{"replication/consensus/election.go", "if r.log.last().Term <= r.config.RestoredTerm {", "if false {"},
 	}},
 	{"refusal by a later process is final", "simulation.TestRefusalOfADuplicateFrameByALaterProcessProvesNothing", false, []substitution{
 		{"replication/replica/routing/proposal.go", "r.senders[p.node].incarnation != p.incarnation", "false"},

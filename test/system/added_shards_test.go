@@ -235,8 +235,8 @@ func TestAddedShardsSurviveAForcedRecovery(t *testing.T) {
 	requireSeriesOnShards(t, cluster, 2, 6)
 }
 
-// TestAddedShardsStartWithoutALostFounder keeps two founders apart, so that the first election waits, and then loses one of them.
-func TestAddedShardsStartWithoutALostFounder(t *testing.T) {
+// TestLostFounderDelaysOnlyTheAddedShards keeps two founders apart, so that the first election waits, and then loses one of them.
+func TestLostFounderDelaysOnlyTheAddedShards(t *testing.T) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Shards: 2, Proxies: true, Flags: []string{"--group-size", "1"}})
 	writeUntilAcknowledged(cluster, cluster.Nodes[0], "old", formatFarmLines("north", 0, 4, 1))
@@ -258,6 +258,11 @@ func TestAddedShardsStartWithoutALostFounder(t *testing.T) {
 	cluster.WaitUntilReady()
 	writeUntilAcknowledged(cluster, controller, "meanwhile", formatFarmLines("north", 4, 8, 1))
 	requireValues(t, cluster, controller, `{_measurement="scada"}`, 8, 1)
+	requireRefusedCommand(t, controller, "shard add 2 --from 2", "shard", "add", "2")
+	if status := readJSON[clusterstatus.Status](t, controller, "/api/v1/cluster"); status.PendingShardCount != 2 || status.Health != clusterstatus.Degraded {
+		t.Fatalf("the cluster is %s with %d pending shards, expected degraded with 2: %+v", status.Health, status.PendingShardCount, status.Problems)
+	}
+	forceRecoveryUntil(t, cluster, controller, func(status clusterstatus.Status) bool { return status.CountLeaders() == 4 })
 	runUntilSuccess(cluster, controller, "shard", "add", "2", "--from", "2")
 	writeUntilAcknowledged(cluster, controller, "new", formatFarmLines("north", 8, 12, 1))
 	requireSeriesOnShards(t, cluster, 2, 4)

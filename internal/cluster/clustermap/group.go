@@ -27,9 +27,7 @@ type Group struct {
 	Replicas []topology.ReplicaID `json:"replicas"`
 	// Founders is the membership at log index 0.
 	Founders []topology.NodeID `json:"founders"`
-	// FounderProcessIDs are the processes that ran as Founders before the shard was added. Only a pending shard has them, from format version 7 on.
-	FounderProcessIDs []string `json:"founder_process_ids,omitempty"`
-	Move              Move     `json:"move,omitzero"`
+	Move     Move              `json:"move,omitzero"`
 	// Epoch rises with each forced recovery. A leader of an older epoch is ignored.
 	Epoch uint32 `json:"epoch,omitempty"`
 	// Weight is the shard's load relative to the mean; zero means 1. A change leaves Version as it is.

@@ -106,18 +106,6 @@ func (m *Map) ListPendingShards() (shards []topology.ShardID) {
 	return shards
 }
 
-// ListNewShards returns the pending shards that were added during the life of the process with processID, and that it is a founder of.
-func (m *Map) ListNewShards(processID string) []topology.ShardID {
-	return slices.DeleteFunc(m.ListPendingShards(), func(shard topology.ShardID) bool {
-		return !slices.Contains(m.Group(shard).FounderProcessIDs, processID)
-	})
-}
-
-// IsActivated reports whether group has been pending and no longer is, so that it has had a leader. The groups of the first map have a version of at most 1.
-func (m *Map) IsActivated(group *Group) bool {
-	return int(group.Shard) >= m.Layout().ShardCount && int(group.Shard) < m.CountActiveShards() && group.Version > 1
-}
-
 // AddPendingShard appends a data shard with the members of group.
 func (m *Map) AddPendingShard(group Group) {
 	group.Shard, group.Version = topology.ShardID(m.ShardCount), m.Version

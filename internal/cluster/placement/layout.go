@@ -141,7 +141,7 @@ func (l *layout) foundGroup(candidates []*nodeLoad, size int) (group clustermap.
 	return group
 }
 
-// PlaceAddedShards appends count pending shards to next. Their founders are active nodes
+// PlaceAddedShards appends count pending shards to next. Their first election needs every founder, so those are active nodes
 // that have reported a working disk. It returns an error, and leaves next unchanged, if there are too few of them.
 func PlaceAddedShards(next *clustermap.Map, observed *observation.Snapshot, count int) error {
 	p := newPlanner(&observation.Snapshot{Map: next, Reports: observed.Reports, Replicas: observed.Replicas}, Constraints{})
@@ -150,13 +150,7 @@ func PlaceAddedShards(next *clustermap.Map, observed *observation.Snapshot, coun
 		return fmt.Errorf("%d active nodes are reachable and have a working disk with free space, and a new shard needs %d", len(candidates), size)
 	}
 	for range count {
-		group := p.foundGroup(candidates, clustermap.ReplicationFactor)
-		if next.FormatVersion >= topology.Format7 {
-			for _, id := range group.Founders {
-				group.FounderProcessIDs = append(group.FounderProcessIDs, observed.Reports[id].ProcessID)
-			}
-		}
-		next.AddPendingShard(group)
+		next.AddPendingShard(p.foundGroup(candidates, clustermap.ReplicationFactor))
 	}
 	return nil
 }

@@ -1,31 +1,34 @@
 package placement_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
 	"github.com/juniper-grid/sensorlog/internal/cluster/placement"
 	"github.com/juniper-grid/sensorlog/internal/cluster/placement/placementtest"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
-func TestAddedShardIsNewOnlyToTheProcessesThatHaveReported(t *testing.T) {
-	for format, expected := range map[topology.FormatVersion][]topology.ShardID{topology.Format6: nil, topology.Format7: {4}} {
-		model := placementtest.NewModel(t, placementtest.NewMap(3, 1, 1, 4))
-		observed, next := model.BuildObservation(), model.ClusterMap.Clone()
-		next.Version++
-		next.FormatVersion = format
-		observed.Reports[2].ProcessID = "first"
-		if err := placement.PlaceAddedShards(next, observed, 1); err != nil {
-			t.Fatal(err)
-		}
-		if first, restarted := next.ListNewShards("first"), next.ListNewShards("restarted"); !slices.Equal(first, expected) || len(restarted) > 0 {
-			t.Errorf("format %d: the new shards are %v, and %v after a restart; expected %v and none", format, first, restarted, expected)
-		}
-		wasActivated := next.IsActivated(next.Group(4))
-		next.PendingShardCount = 0
-		if wasActivated || !next.IsActivated(next.Group(4)) || next.IsActivated(next.Group(3)) || next.IsActivated(next.Group(topology.MetadataShard)) {
-			t.Errorf("format %d: expected only shard 4 to count as activated, once it is no longer pending", format)
+// A group's first election needs every founder, and only a group with a leader is repaired.
+func TestKnownIssueAddedShardWaitsForADeadFounder(t *testing.T) {
+	observed := placementtest.ObserveHealing(1<<40, "a", "b", "c", "c")
+	clusterMap := observed.Map
+	clusterMap.AddPendingShard(*clusterMap.Group(0))
+	added := clusterMap.Group(1)
+	for _, id := range added.Replicas {
+		if report := observed.Reports[id.Node()]; report != nil {
+			report.Replicas = append(report.Replicas, observation.ReplicaReport{Shard: added.Shard, ID: id, Conditions: observation.Recovering})
 		}
 	}
+	moves := placement.ComputePlan(observation.NewSnapshot(clusterMap, observed.Reports), placement.Constraints{}).Moves
+	if !slices.ContainsFunc(moves, func(move placement.Move) bool { return move.Shard == 0 }) {
+		t.Fatalf("the moves are %+v, expected the repair of shard 0", moves)
+	}
+	var result error
+	if !slices.ContainsFunc(moves, func(move placement.Move) bool { return move.Shard == added.Shard }) {
+		result = errors.New("the dead founder of the added shard is not replaced, although a spare node exists")
+	}
+	knownissue.ExpectFailure(t, result)
 }

@@ -61,13 +61,15 @@ func TestListingStaysValidWhileABlockedLeaderAppends(t *testing.T) {
 }
 
 // The other two founders are not recovering, but their first election needs the third.
-func TestForcedRecoveryListsARestoredGroupThatAwaitsAFounder(t *testing.T) {
-	for lastTerm, expected := range map[topology.Term]bool{1: true, 2: false} {
-		restored := observation.ReplicaReport{Term: lastTerm, LastTerm: lastTerm, LastIndex: 9}
-		observed := placementtest.ObserveFounders(restored, restored)
-		observed.Map.RestoredTerm = 1
-		if plan := planForcedRecovery(observed); slices.ContainsFunc(plan, isShardKeptOnFirstNode) != expected {
-			t.Errorf("lastTerm = %d: the plan is %+v, expected shard 0 in it: %t", lastTerm, plan, expected)
+func TestForcedRecoveryListsAGroupThatAwaitsAFounder(t *testing.T) {
+	for restoredTerm := range topology.Term(2) {
+		for lastTerm, expected := range map[topology.Term]bool{restoredTerm: true, restoredTerm + 1: false} {
+			founder := observation.ReplicaReport{Term: lastTerm, LastTerm: lastTerm, LastIndex: 9 * topology.LogIndex(lastTerm)}
+			observed := placementtest.ObserveFounders(founder, founder)
+			observed.Map.RestoredTerm, observed.Map.FormatVersion = restoredTerm, topology.Format7
+			if plan := planForcedRecovery(observed); slices.ContainsFunc(plan, isShardKeptOnFirstNode) != expected {
+				t.Errorf("restoredTerm = %d, lastTerm = %d: the plan is %+v, expected shard 0 in it: %t", restoredTerm, lastTerm, plan, expected)
+			}
 		}
 	}
 }

@@ -324,8 +324,7 @@ func chooseSurvivor(observed *observation.Snapshot, group *clustermap.Group, new
 
 // hasHealthyMajority reports whether the voters in the newest log can elect a leader. The target of a move counts only once it is one of them.
 func hasHealthyMajority(observed *observation.Snapshot, group *clustermap.Group, newest *observation.ReplicaReport) bool {
-	needsEveryFounder := observed.Map.RestoredTerm > 0 || observed.Map.FormatVersion < topology.Format7
-	if needsEveryFounder && newest != nil && newest.LastTerm <= observed.Map.RestoredTerm {
+	if newest != nil && newest.LastTerm <= observed.Map.RestoredTerm { // The first election needs every founder.
 		return observed.CountHealthy(group) == len(group.Replicas)
 	}
 	isHealthy := func(id topology.ReplicaID) bool { return observed.IsHealthy(group.Shard, id) }

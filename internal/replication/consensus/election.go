@@ -154,9 +154,10 @@ func (r *Replica) handleVoteResponse(m *Message) {
 	r.countVotes()
 }
 
-// hasRequiredVotes reports whether grants are a quorum, or every voter while awaitsEveryFounder.
+// hasRequiredVotes reports whether grants are a quorum, or every voter for the group's first leader.
+// Once any log exists, a voter that is in term 0 has therefore lost its disk.
 func (r *Replica) hasRequiredVotes(grants []topology.ReplicaID) bool {
-	if r.awaitsEveryFounder() {
+	if r.log.last().Term <= r.config.RestoredTerm {
 		return len(grants) >= len(r.Membership().Voters)
 	}
 	return r.Membership().hasMajority(grants)

@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // replaceDisk restarts a founder on an empty disk that is known not to be its first.
@@ -38,9 +40,8 @@ func TestFoundersOnReplacedDisksWaitForForcedRecovery(t *testing.T) {
 	}
 }
 
-func TestOneFounderOnItsFirstDiskLetsARestoredGroupForm(t *testing.T) {
+func TestOneFounderOnItsFirstDiskLetsTheGroupForm(t *testing.T) {
 	c := newCluster(t)
-	c.config.RestoredTerm = 1
 	c.wipe(A)
 	c.replaceDisk(B, C)
 	c.forgetHistory()
@@ -80,121 +81,109 @@ func TestSurvivorOutranksThePlacementOfTheEarlierEpoch(t *testing.T) {
 	}
 }
 
-// newFoundingCluster returns a group that has never run, whose replicas belong to founding processes.
+// runFoundingPolls lets ids exchange messages while the cluster map cannot be read, and returns those that await it.
+func (c *testCluster) runFoundingPolls(ids ...topology.ReplicaID) (awaiting []topology.ReplicaID) {
+	c.isPlacementUnavailable = true
+	c.tick(3*electionTicks, ids...)
+	for _, id := range ids {
+		if _, isRequested := c.nodes[id].RequestPlacement(); isRequested {
+			awaiting = append(awaiting, id)
+		}
+	}
+	return awaiting
+}
+
+func TestOnlyFoundingProcessesNeedNoPlacement(t *testing.T) {
+	for name, test := range map[string]struct {
+		founding, rebooted []topology.ReplicaID
+		expectedAwaiting   int
+	}{
+		"all":                  {founding: []topology.ReplicaID{A, B, C}},
+		"a majority":           {founding: []topology.ReplicaID{A, B}},
+		"a minority":           {founding: []topology.ReplicaID{A}, expectedAwaiting: 2},
+		"none":                 {expectedAwaiting: 3},
+		"a majority restarted": {founding: []topology.ReplicaID{A, B, C}, rebooted: []topology.ReplicaID{B, C}, expectedAwaiting: 2},
+	} {
+		c := newCluster(t)
+		c.config.Machine = 1 // An empty disk then starts with a pre-poll, as in a server.
+		c.forgetHistory()
+		clear(c.leaders)
+		for _, id := range []topology.ReplicaID{A, B, C} {
+			c.wipe(id)
+		}
+		for _, id := range test.founding {
+			c.nodes[id].MarkFounding()
+		}
+		for _, id := range test.rebooted {
+			c.wipe(id)
+		}
+		awaiting := c.runFoundingPolls(A, B, C)
+		if hasLeader := len(c.leaders) > 0; len(awaiting) != test.expectedAwaiting || hasLeader != (test.expectedAwaiting == 0) {
+			t.Errorf("%s: %v await the placement, expected %d replicas; a leader was elected: %t", name, awaiting, test.expectedAwaiting, hasLeader)
+		}
+	}
+}
+
+// Another process has run as A meanwhile, so the group may have moved.
+func TestFoundingProcessNeedsThePlacementAfterAnElection(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, B, C)
+	c.reboot(B, C)
+	c.wipe(A)
+	c.nodes[A].MarkFounding()
+	if awaiting := c.runFoundingPolls(A, B, C); len(awaiting) != 3 {
+		t.Errorf("%v await the placement, expected all", awaiting)
+	}
+}
+
+// newFoundingCluster returns a group whose founding processes have ended their poll, and have held no election yet.
 func newFoundingCluster(t *testing.T) *testCluster {
 	c := newCluster(t)
+	c.config.Machine = 1
 	c.forgetHistory()
 	clear(c.leaders)
 	c.lastLeaderTerm = 0
-	c.config.Machine = 1
 	for _, id := range []topology.ReplicaID{A, B, C} {
-		c.start(id, DurableState{Membership: Membership{Voters: []topology.ReplicaID{A, B, C}}})
+		c.wipe(id)
+		c.nodes[id].MarkFounding()
 	}
 	c.run(A, B, C)
 	return c
 }
 
-func TestMajorityOfFoundersElectsALeaderAfterATimeout(t *testing.T) {
-	c := newFoundingCluster(t)
-	c.isPlacementUnavailable = true
-	c.tick(foundingTimeoutElections*electionTicks-1, A, B)
-	if len(c.leaders) > 0 {
-		t.Fatalf("leaders = %v before the timeout, expected none without the vote of C", c.leaders)
-	}
-	c.requireProgress(A, B)
-	c.requireProgress(A, B, C)
-}
-
-// A wins the first election, and dies after the given number of deliveries.
-func TestFoundersSurviveTheLossOfOneAtEachStepOfTheFirstElection(t *testing.T) {
-	for _, survivors := range [][]topology.ReplicaID{{B, C}, {A, B}} {
-		for deliveryCount := range 30 {
-			c := newFoundingCluster(t)
-			c.delivered = nil
-			c.isHeld = func(*Message) bool { return len(c.delivered) >= deliveryCount }
-			c.campaign(A, B, C)
-			c.isHeld = nil
-			c.requireProgress(survivors...)
-		}
-	}
-}
-
-func TestOnlyPendingShardsOfARestoredClusterStartWithAMajority(t *testing.T) {
-	c := newFoundingCluster(t)
-	c.config.RestoredTerm = 1
-	c.requireNoLeader(A, B)
-	c.nodes[A].MarkPending()
-	c.requireProgress(A, B)
-}
-
-func TestFounderThatMissedTheFirstElectionHasLostNothing(t *testing.T) {
-	c := newFoundingCluster(t)
-	c.requireProgress(A, B)
-	c.dropMessages()
-	c.replaceDisk(B)
-	c.reboot(A, C)
-	c.run(A, B, C)
-	if c.nodes[B].IsMajorityLost() {
-		t.Fatal("the majority counts as lost, expected only the disk of B to")
-	}
-	c.requireProgress(A, B, C)
-}
-
-// A and B have committed entries without C, and then nothing shows that but their lost disks or the cluster map.
-func TestFounderThatMissedTheFirstElectionFoundsNoSecondHistory(t *testing.T) {
-	for name, loseDisks := range map[string]func(*testCluster){
-		"two replaced disks": func(c *testCluster) { c.replaceDisk(A, B) },
-		"two empty disks with an outdated map of an added shard": func(c *testCluster) {
-			c.wipe(A)
-			c.wipe(B)
-			c.placement.HasHadLeader = true
-		},
-		"the same in a restored cluster": func(c *testCluster) {
-			c.config.RestoredTerm = 1
-			c.replaceDisk(A, B)
-			c.placement.HasHadLeader = true
-		},
-	} {
-		c := newFoundingCluster(t)
-		c.requireProgress(A, B)
-		c.dropMessages()
-		loseDisks(c)
-		c.tick(10*electionTicks, A, B, C)
-		if n := c.nodes[A]; !n.IsMajorityLost() || c.nodes[C].Term() != 0 {
-			t.Errorf("%s: the majority counts as lost: %t, and C is in term %d; expected true and 0", name, n.IsMajorityLost(), c.nodes[C].Term())
-		}
-	}
-}
-
-func TestFounderOnACopyFromBeforeTheFirstElectionAwaitsAllPeers(t *testing.T) {
+// If A and B could elect a leader without C, no disk would show it afterwards, and the group would have two leaders of term 1.
+func TestAbsentFounderAllowsNoSecondHistoryBesideAnOldAndAnEmptyDisk(t *testing.T) {
 	c := newFoundingCluster(t)
 	firstDisk := c.copyDisk(A)
-	c.requireProgress(A, B)
+	c.requireNoLeader(A, B)
 	c.dropMessages()
 	c.restore(A, firstDisk)
-	c.requireNoLeader(A, C)
+	c.replaceDisk(B)
 	c.requireProgress(A, B, C)
 }
 
-// Another process has run as A, and has committed entries with B, before the founding process opens its replica.
-func TestSupersededFoundingProcessWinsNoElection(t *testing.T) {
+// C has no entry, and A and B do not count as lost by themselves, as with a cluster map in which their shard is still pending.
+func TestIntactFounderNoticesTwoEmptyDisksAfterOnlyItsVote(t *testing.T) {
 	c := newFoundingCluster(t)
-	firstDisk := c.copyDisk(A)
-	c.replaceDisk(A)
-	c.run(A, B, C)
-	c.requireProgress(A, B)
+	c.isHeld = func(m *Message) bool { return m.To == C && m.Kind == MessageAppend }
+	c.elect(A, B, C)
+	c.commit(A, B)
 	c.dropMessages()
-	c.start(A, firstDisk)
-	c.requireNoLeader(A, C)
+	c.isHeld = nil
+	c.wipe(A)
+	c.wipe(B)
+	c.requireNoLeader(A, B, C)
+	if !c.nodes[B].IsMajorityLost() {
+		t.Error("IsMajorityLost() = false, expected the group to await a forced recovery")
+	}
 }
 
-func TestFoundersAreConfirmedOneTickAfterTheFirstElection(t *testing.T) {
+func TestKnownIssueNewGroupWaitsForADeadFounder(t *testing.T) {
 	c := newFoundingCluster(t)
-	c.elect(A, B, C)
-	c.tick(1, A, B, C)
-	for id, n := range c.nodes {
-		if !n.IsConfirmed() {
-			t.Errorf("replica %v is not confirmed, so it refuses follower reads", id)
-		}
+	c.tick(10*electionTicks, A, B)
+	var result error
+	if len(c.leaders) == 0 {
+		result = errors.New("two of three founders have elected no leader")
 	}
+	knownissue.ExpectFailure(t, result)
 }

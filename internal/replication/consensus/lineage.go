@@ -135,8 +135,6 @@ func (r *Replica) handleDistrust(m *Message) {
 type confirmation struct {
 	nonce    uint64
 	nextPoll uint64
-	// isBeforeFirstTerm means that no founder can answer yet, so that the first election makes the next poll due.
-	isBeforeFirstTerm bool
 }
 
 // IsConfirmed reports whether the replica is not recovering, and a peer has accepted its lineage since it started.
@@ -145,9 +143,7 @@ func (r *Replica) IsConfirmed() bool {
 }
 
 func (r *Replica) tickConfirmation() {
-	if r.confirmation.isBeforeFirstTerm && r.Leader() != 0 {
-		r.confirmation.isBeforeFirstTerm = false
-	} else if r.now < r.confirmation.nextPoll {
+	if r.now < r.confirmation.nextPoll {
 		return
 	}
 	r.confirmation.nextPoll = r.now + 2*r.config.HeartbeatTicks

@@ -59,8 +59,6 @@ const (
 	reportIsFromLeader
 	// reportHasLineages means that Message.EvidenceLineages follows the memberships. It needs topology.Format7.
 	reportHasLineages
-	// reportHasNotVoted means that the reporter's term 0 is no sign of an empty disk; see hasNotVoted.
-	reportHasNotVoted
 )
 
 // Message is a protocol message between two replicas of one group.

@@ -12,8 +12,6 @@ type Placement struct {
 	Replicas []topology.ReplicaID
 	// Epoch is the shard epoch of Replicas.
 	Epoch uint32
-	// HasHadLeader is set for an added shard that is no longer pending. Its founders' disks do not show a loss by themselves.
-	HasHadLeader bool
 }
 
 // placementState is what a recovery has learned from the Placement. Each value includes the one before it.
@@ -60,7 +58,6 @@ func (r *Replica) ConfirmPlacement(request PlacementRequest, placement Placement
 		return
 	}
 	state.placed = placement.Replicas
-	state.hasHadLeader = state.hasHadLeader || placement.HasHadLeader
 	state.placement = max(state.placement, placementRead)
 	switch {
 	case !r.awaitsPlacement():
@@ -68,6 +65,17 @@ func (r *Replica) ConfirmPlacement(request PlacementRequest, placement Placement
 		r.pollAwaited()
 	case current == request:
 		state.placement = placementConfirmed
+		r.evaluateReports()
+	}
+}
+
+// MarkFounding states that the process which has just created this replica took part in creating the cluster, and has run since.
+// Its disk is then no old copy, so the poll that precedes the group's first election needs no Placement. A restart ends that knowledge.
+//
+// Only a majority of such replicas recovers without a Placement. None of those has voted, so the membership has never changed.
+func (r *Replica) MarkFounding() {
+	if r.recovery != nil {
+		r.recovery.isFounding = true
 		r.evaluateReports()
 	}
 }
@@ -86,6 +94,9 @@ func (r *Replica) awaitsPlacement() bool {
 // needsPlacement is false if a majority of the voters of each reported membership report from trusted disks: one of those holds any later one.
 func (r *Replica) needsPlacement() bool {
 	if !r.IsPolling() || r.recovery.placement == placementConfirmed || r.recovery.vouch != notVouched || r.awaitsOnlyShutdownTokenHolder() {
+		return false
+	}
+	if r.recovery.isFounding && !slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.term > 0 }) {
 		return false
 	}
 	isTrusted := func(id topology.ReplicaID) bool {

@@ -27,7 +27,7 @@ func (r *Replica) canEndPrePoll() bool {
 func (r *Replica) endPrePoll() {
 	previous := r.recovery
 	r.raiseLineage()
-	r.recovery = &recovery{phase: phasePoll, nonce: r.config.Random.Uint64(), vouch: previous.vouch}
+	r.recovery = &recovery{phase: phasePoll, nonce: r.config.Random.Uint64(), vouch: previous.vouch, isFounding: previous.isFounding}
 	for _, answer := range previous.reports {
 		r.addPollTarget(answer.from)
 	}

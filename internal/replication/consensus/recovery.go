@@ -40,9 +40,9 @@ type recovery struct {
 	// placed are the replicas of the latest Placement.
 	placed    []topology.ReplicaID
 	placement placementState
-	// hasHadLeader is that of any Placement.
-	hasHadLeader bool
-	vouch        vouchState
+	// isFounding means that the replica has never run before this recovery, on any disk; see MarkFounding.
+	isFounding bool
+	vouch      vouchState
 	// confirmingPeer is the holder that has confirmed this replica's token, or zero.
 	confirmingPeer topology.ReplicaID
 }
@@ -286,9 +286,6 @@ func (r *Replica) buildReport(poll *Message) Message {
 	if r.hard.OwnShutdownToken != (ShutdownToken{}) {
 		flags |= reportIsProvisional
 	}
-	if r.hasNotVoted() {
-		flags |= reportHasNotVoted
-	}
 	if r.canRedeem(poll) {
 		flags |= reportRedeemsShutdownToken
 	}
@@ -384,7 +381,7 @@ func (r *Replica) evaluateReports() {
 	state.floor = floor
 	// A holder that is no longer a member can redeem nothing that counts.
 	r.hard.OwnShutdownToken = ShutdownToken{}
-	if r.hard.Term == 0 && floor.Index > 0 && !r.hasNotVoted() {
+	if r.hard.Term == 0 && floor.Index > 0 {
 		r.hard.DataLoss = LossProven
 	}
 	if state.phase == phasePoll || term > r.hard.Term {
@@ -427,25 +424,22 @@ func (r *Replica) IsMajorityLost() bool {
 	}
 	membership := r.reportedMembership()
 	own := report{from: r.id, term: r.hard.Term, last: r.log.last(), latest: r.Membership(), hasLostData: r.hard.DataLoss != LossUnproven}
-	if r.hasNotVoted() {
-		own.flags = reportHasNotVoted
-	}
 	reports := append(slices.Clip(r.recovery.reports), own)
-	isBeforeFirstTerm := !r.recovery.hasHadLeader && !slices.ContainsFunc(reports, func(other report) bool { return other.term > r.config.RestoredTerm })
-	// Term 0 is no evidence before the first election, or in a founder that has missed it.
-	hasLog := r.recovery.hasHadLeader || slices.ContainsFunc(reports, func(other report) bool { return other.last.Index > 0 })
+	isBeforeFirstTerm := !slices.ContainsFunc(reports, func(other report) bool { return other.term > r.config.RestoredTerm })
+	// Before the first election, term 0 is no evidence.
+	hasLog := slices.ContainsFunc(reports, func(other report) bool { return other.last.Index > 0 })
 	var lost []topology.ReplicaID
 	newest := own
 	for _, report := range reports {
-		if report.hasLostData || hasLog && report.term == 0 && report.flags&reportHasNotVoted == 0 || r.isProvenOld(report) {
+		if report.hasLostData || hasLog && report.term == 0 || r.isProvenOld(report) {
 			lost = append(lost, report.from)
 		}
 		if newest.last.IsOlderThan(report.last) {
 			newest = report
 		}
 	}
-	if isBeforeFirstTerm && r.config.RestoredTerm > 0 {
-		// The first election of a restored group needs every founder, so one that has never voted on its first disk proves that there was none.
+	if isBeforeFirstTerm {
+		// The first election needs every founder, so one that has never voted on its first disk proves that there was none.
 		return len(membership.Voters) > 0 && !slices.ContainsFunc(membership.Voters, func(id topology.ReplicaID) bool { return !slices.Contains(lost, id) })
 	}
 	// The membership of the newest log may have committed, and so may a removal that only the lost disks held.

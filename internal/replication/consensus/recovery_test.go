@@ -282,7 +282,6 @@ func TestMajorityOfEmptyDisksWaitsForTheOperator(t *testing.T) {
 
 func TestFirstElectionNeedsEveryFounder(t *testing.T) {
 	c := newCluster(t)
-	c.config.Format = &topology.ClusterFormat{} // From format version 7 on, only for a time.
 	c.committedTerms = nil
 	c.lastLeaderTerm = 0
 	clear(c.leaders)

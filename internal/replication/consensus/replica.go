@@ -44,9 +44,6 @@ type Replica struct {
 	confirmation   *confirmation
 	shutdown       *shutdown
 	claims         []claim
-	// foundingDeadline ends the wait for the vote of every founder. The flags are set by MarkPending and MarkFirstDisk.
-	foundingDeadline       uint64
-	isPending, isFirstDisk bool
 	// isContested means that a peer has addressed another replica on this node since the latest Placement.
 	isContested bool
 	hasDiverged bool
@@ -79,7 +76,6 @@ func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state Dur
 		r.hard.Term = last.Term
 		r.hard.Vote = spentVote
 	}
-	r.foundingDeadline = now + foundingTimeoutElections*config.ElectionTicks
 	r.resetElectionDeadline()
 	r.recordMemberLineages()
 	switch {
@@ -91,7 +87,7 @@ func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state Dur
 		r.awaitShutdownTokenHolder()
 	default:
 		r.hard.Machine = config.Machine
-		r.confirmation = &confirmation{nonce: config.Random.Uint64(), isBeforeFirstTerm: r.hard.Term == 0 && r.Membership().IsVoter(id)}
+		r.confirmation = &confirmation{nonce: config.Random.Uint64()}
 		r.tickConfirmation()
 	}
 	return r

@@ -42,14 +42,14 @@ type HostOptions struct {
 	// Placement lists each shard's nodes, the preferred leader first.
 	Placement map[topology.ShardID][]topology.NodeID
 	// FoundingReplicas lists the founding voters of each group in which this node
-	// is still a founding member. A replica that is absent on disk is created as recovering, unless IsFoundingProcess.
+	// is still a founding member. A replica that is absent on disk is created as recovering.
 	FoundingReplicas map[topology.ShardID][]topology.NodeID
 	// IsFoundingOver means that the node's replicas may have run before, on this disk or another. One without state
 	// has then lost data, unless it belongs to one of PendingShards: the added shards, ascending, that have never held any.
 	IsFoundingOver bool
 	PendingShards  []topology.ShardID
 	RestoredTerm   topology.Term // See consensus.Config.
-	// IsFoundingProcess means that the node has run since before the cluster's creation, so that its founding replicas start as trusted.
+	// IsFoundingProcess means that the node has run since before the cluster's creation; see consensus.Replica.MarkFounding.
 	IsFoundingProcess bool
 
 	CatchUp CatchUp

@@ -27,18 +27,6 @@ type lifecycle struct {
 	// unfoundedShards are the added shards whose founding replica is still to be created. With isFounding, that of the first is being opened.
 	unfoundedShards []topology.ShardID
 	isFounding      bool
-	// newShards has the arguments of Host.MarkNewShards.
-	newShards map[topology.ShardID]bool
-}
-
-// MarkNewShards states that this process has run since before shards were added. It precedes the SetShards that announces them.
-func (h *Host) MarkNewShards(shards []topology.ShardID) {
-	if h.lifecycle.newShards == nil {
-		h.lifecycle.newShards = map[topology.ShardID]bool{}
-	}
-	for _, shard := range shards {
-		h.lifecycle.newShards[shard] = true
-	}
 }
 
 // openGroup opens a replica's store, and starts its log at the end of the segments.
@@ -86,12 +74,6 @@ func (c *lifecycle) startGroup(replayed *replayedGroup, isRecovering bool) {
 		state.Membership = g.founding
 	}
 	g.core = consensus.New(replayed.id, &c.config, g, state, c.now)
-	if isPending {
-		g.core.MarkPending()
-	}
-	if !c.options.IsFoundingOver {
-		g.core.MarkFirstDisk()
-	}
 	c.addGroup(g)
 }
 
@@ -132,7 +114,7 @@ func (c *lifecycle) addFoundingReplicas(foundingReplicas map[topology.ShardID][]
 }
 
 // foundNextGroup opens one founding replica at a time, in the background, because a new directory takes several syncs.
-// Unless the shard is newer than this process, another disk may have held the replica, so it starts as recovering.
+// It starts as recovering, like one that is absent at the start of the process: another disk may have held it.
 func (c *lifecycle) foundNextGroup() {
 	if c.isFounding || c.now < c.createRetryTick {
 		return
@@ -162,7 +144,7 @@ func (c *lifecycle) foundNextGroup() {
 			c.unfoundedShards = c.unfoundedShards[1:]
 			c.deleteStore(key.shard, opened, directory)
 		default:
-			c.startGroup(c.newGroup(key, opened, report), !c.newShards[key.shard])
+			c.startGroup(c.newGroup(key, opened, report), true)
 		}
 		c.foundNextGroup()
 	})

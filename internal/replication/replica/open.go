@@ -111,9 +111,12 @@ func (r *replay) run() error {
 	}
 	for _, shard := range slices.Sorted(maps.Keys(h.options.FoundingReplicas)) {
 		if key := (replicaKey{shard, topology.NewReplicaID(h.options.Node, 0)}); h.groups.find(shard) == nil && !h.persistence.isDropped(key) {
-			// A founding process has promised nothing yet. Another one that has run as this node meanwhile has left a higher lineage with all peers.
-			if _, err := h.lifecycle.createGroup(key, hasLostData || !h.options.IsFoundingProcess); err != nil {
+			g, err := h.lifecycle.createGroup(key, true)
+			if err != nil {
 				return err
+			}
+			if h.options.IsFoundingProcess {
+				g.core.MarkFounding()
 			}
 		}
 	}

@@ -19,9 +19,6 @@ func activatePendingShards(next *clustermap.Map, observed *observation.Snapshot)
 	if next.PendingShardCount == 0 || slices.ContainsFunc(next.ListPendingShards(), lacksLeader) {
 		return false
 	}
-	for _, shard := range next.ListPendingShards() {
-		next.Group(shard).FounderProcessIDs = nil
-	}
 	next.PendingShardCount = 0
 	return true
 }

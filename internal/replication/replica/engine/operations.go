@@ -108,12 +108,9 @@ func (e *Engine) SetPlacement(placement map[topology.ShardID][]topology.NodeID) 
 	e.update(func() { e.host.SetPlacement(placement) })
 }
 
-// SetShards calls replica.Host.MarkNewShards and replica.Host.SetShards. The caller must not modify the arguments afterwards.
-func (e *Engine) SetShards(placement, foundingReplicas map[topology.ShardID][]topology.NodeID, pendingShards, newShards []topology.ShardID) {
-	e.update(func() {
-		e.host.MarkNewShards(newShards)
-		e.host.SetShards(placement, foundingReplicas, pendingShards)
-	})
+// SetShards calls replica.Host.SetShards. The caller must not modify the arguments afterwards.
+func (e *Engine) SetShards(placement, foundingReplicas map[topology.ShardID][]topology.NodeID, pendingShards []topology.ShardID) {
+	e.update(func() { e.host.SetShards(placement, foundingReplicas, pendingShards) })
 }
 
 // CreateReplica durably creates an empty replica under an unused ID. If a used
