@@ -116,7 +116,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | The churn workload omitted some retries, and repeats a 409 | Partly fixed | `TestRandomFaultsWithChurn` again retries every batch, and requires 204. It still repeats the 409 of concurrent retention changes, which the guarantees allow |
 | The independent checker was relaxed for feeds, restores and retries | Not checked | That checker is not in this repository. The [restored state](bugs/backup-spans-changes.md) and the [revived readings](bugs/retry-answers.md) were bugs, and are fixed |
 | The test of tiering to a bucket tolerates small downloads | Open | `TestTieringToBucket` is unchanged |
-| The dashboards' last comparison runs on a quiet cluster | Open | `test/system/dashboard_test.go` is unchanged |
+| The dashboards' last comparison runs on a quiet cluster | Partly fixed | `test/system/dashboard_test.go` again compares each kind of query under load. Only their repetition on every node follows the other workloads |
 | A backup in the upgrade test once exceeded 90 s | Not checked | [The cause](ci.md) is still unproved |
 | Several tests got longer or repeated waits | Not checked | |
 | Tests of open bugs were rewritten to assert the behavior | Partly fixed | Of the limits above, the forced recovery beside a failed disk has a fix and an expected-to-fail test. Expired series, follower reads and the TLS refusal have neither |
