@@ -25,3 +25,14 @@ The same method with `--preload 6m --warm-up 10s --duration 5m`, so that merges 
 
 **The aim of 1.2 times is missed.** The medians differ by 4%, which is within the range of either version, and agrees with the 4 to 6% that the [profiles](packets-and-pins.md) predict.
 The 8 to 22% of the runs of 40 s did not hold. [No other candidate](removable-work.md) reaches 1%. A run of 10 minutes was not made.
+
+## After the fixes at the limits
+
+Joint memberships, disk credits and link windows add work to every commit. These runs have 60 s after a preload of 5 minutes, and each passed the data check.
+
+| In the order of the pairs | 2551e67a | 076fc9d6 |
+|---|---|---|
+| M readings per CPU second | 2.18, 2.30, 2.43 | 2.51, 2.33, 2.48 |
+| p99 of writes, ms | 40, 41, 39 | 64, 41, 41 |
+
+No cost shows, and the ranges overlap, so no gain is shown either. The p99 of 64 ms was not examined.

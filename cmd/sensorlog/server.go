@@ -68,7 +68,7 @@ type serverCommand struct {
 	SeriesLimit    int           `group:"Resources" default:"2000000" help:"Maximum number of series in one shard."`
 	DirectoryLimit int           `group:"Resources" help:"Maximum number of turbines plus farms' shards in the directory. The default is one for each 512 bytes of --memory-limit, up to 2000000."`
 	CatchUp        string        `group:"Resources" default:"auto" enum:"auto,entries" help:"How a lagging replica catches up: auto chooses between segments and entries; entries is plain Raft."`
-	EntryRetention byteSize      `group:"Resources" default:"1GiB" help:"With --catch-up entries, the entries kept in memory for lagging replicas, as far as the memtables leave their share of --memory-limit free."`
+	EntryRetention byteSize      `group:"Resources" default:"1GiB" help:"With --catch-up entries, the entries kept in memory for lagging replicas, up to half of what the memtables leave free of their share of --memory-limit."`
 	SealSize       byteSize      `group:"Resources" placeholder:"SIZE" help:"Size at which a shard's memtable becomes a segment (default: derived from --memory-limit)."`
 	ScaleDown      int           `group:"Resources" default:"1" hidden:"" help:"For measurements with the shard profile: divides the size of merged segments, and the rows that justify a rollup."`
 	BatchDelay     time.Duration `group:"Resources" default:"25ms" help:"Longest wait of a write for concurrent ones, to share messages and syncs with them. 0 gives the lowest latency, at about three times the CPU."`

@@ -8,6 +8,7 @@
 
 **Fix.** Retained entries get what the memtables leave free of their class, and are charged to it. A follower that is further behind gets segments. The same run takes 245 MiB. Refusing the flags was rejected, since nodes that start today would not.
 
-**What remains.** The bound is applied after each flush, so the class can be exceeded by the memtables that grow until the next.
+That bound is applied after each flush, and the memtables that grow until the next exceeded it: on a busy machine, 6 of 12 runs took over the permitted 276 MiB, and one took 301.
+Entries now get half of what is free. Six runs took 238 to 253 MiB.
 
 **Tests.** `TestRetainedEntriesStayWithinTheMemoryLimitAndAreCharged`.

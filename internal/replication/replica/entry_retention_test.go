@@ -14,8 +14,8 @@ func TestRetainedEntriesStayWithinTheMemoryLimitAndAreCharged(t *testing.T) {
 	leader := m.nodes[leaderNode]
 	core := leader.groups.find(remoteShard).core
 	actual := core.BytesAfter(core.Base().Index)
-	if actual > memoryBytes || actual < memoryBytes/4 {
-		t.Errorf("the leader retains %d bytes of entries, expected from a quarter to all of MemoryBytes = %d", actual, memoryBytes)
+	if actual > memoryBytes/4 || actual < memoryBytes/8 { // The memtables leave about a third free.
+		t.Errorf("the leader retains %d bytes of entries, expected from an eighth to a quarter of MemoryBytes = %d", actual, memoryBytes)
 	}
 	leader.maintenance.tick()
 	if chargedBytes := leader.MemoryBytes(); chargedBytes < actual {

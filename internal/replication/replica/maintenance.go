@@ -254,7 +254,8 @@ func (m *maintenance) compactLog(g *group) {
 	index := g.durableIndex
 	if m.options.CatchUp == CatchUpEntries && g.isLeader() {
 		leaderCount := len(slices.DeleteFunc(slices.Clone(m.sortedGroups), func(other *group) bool { return !other.isLeader() }))
-		retentionBytes := min(m.options.EntryRetentionBytes, m.options.MemoryBytes-m.usedBytes)
+		// The other half is for the memtables that grow until the next flush.
+		retentionBytes := min(m.options.EntryRetentionBytes, (m.options.MemoryBytes-m.usedBytes)/2)
 		g.core.Compact(index, max(retentionBytes/int64(max(leaderCount, 1)), m.sealBytes/16))
 		index = min(index, g.core.SlowestMatch())
 	}
