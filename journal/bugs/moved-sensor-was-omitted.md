@@ -12,6 +12,31 @@ That also covers a range that contains the move, which 0.6.0 answered wrongly. U
 **Cost.** Such a turbine needs a label in the condition, and a range that contains the move needs two queries. A source's own sensor takes a search of the index again, as in 0.6.0. Data is read only if that finds an alternative.
 A sum with `where` over 3,000 turbines had medians of 27 and 25 ms with the search, and 25 and 25 ms without, in two series of 21 runs on a loaded machine.
 
-**Left.** A silence between two readings of the chosen series counts as an outage, even if the sensor was in another source meanwhile.
-
 **Test.** `TestSensorThatHasMovedToAnotherSourceIsRefused`, from readings and from rollups.
+
+## Away and back
+
+That fix took every gap between two readings of the chosen series for an outage. A sensor that was in `plc` for 12 hours gave a sum of 12 instead of 24.
+
+**Fix.** `checkGaps` refuses the query if the other series has data in a gap of over an hour and none around it. Gaps come from hourly summaries, so the rule holds after expiry too.
+
+| Option | Why not |
+|---|---|
+| Refuse whenever the other series has data in a gap | It refuses an outage beside a forecast, and a sensor that is sent on change |
+| Require a day without data on both sides | It misses two moves within a day |
+| Look up the other series around each gap | Built first. A sensor with a reading every 2 hours took 24 ms instead of 1.2. Both series' gaps are now listed once |
+
+**Cost.** Medians of 21 queries over 29 days of 10 turbines with 10-minute readings, in ms, three times alternately on a loaded machine, in one process:
+
+| Sensor | Before | After |
+|---|---|---|
+| `where`, no other series of its name | 2.0 to 2.2 | 1.9 to 2.1 |
+| `where`, beside a concurrent series | 2.1 to 2.3 | 2.9 to 3.1 |
+| The same, with a reading every 2 hours | 1.0 to 1.2 | 3.1 to 3.7 |
+| `bin_by` with `step=1h`, beside a concurrent series | 2.3 to 2.7 | 3.2 to 4.1 |
+
+A label in the sensor avoids that cost. An unrelated series that happens to send only during an outage is refused too, because its data equals that of a move.
+
+**Left.** A move of up to an hour, or to a series that also sends around the gap, still counts as an outage (`TestKnownIssueBriefMoveOfASensorOmitsThatTime`). The summaries do not show shorter gaps, and jitter would produce many.
+
+**Test.** `TestSensorThatMovesAwayAndBackIsRefused`, from readings and from rollups.

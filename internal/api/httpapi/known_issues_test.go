@@ -8,14 +8,14 @@ import (
 	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
-// checkSensorUnmoved looks only before the first and after the last reading of the chosen series.
-func TestKnownIssueSensorThatMovesAwayAndBackOmitsThatTime(t *testing.T) {
+// checkGaps examines only gaps that are longer than maxSensorDelay.
+func TestKnownIssueBriefMoveOfASensorOmitsThatTime(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
-	for hour := range int64(24) {
-		seconds := historyStart + 3600*hour
+	for index := range int64(24) {
+		seconds := historyStart + 600*index
 		writeLine(cluster, "scada,turbine=t1", seconds, "power", 1, "unmoved", 0)
 		source := "scada,turbine=t1"
-		if hour >= 6 && hour < 18 {
+		if index >= 6 && index < 9 {
 			source = "plc,turbine=t1"
 		}
 		writeLine(cluster, source, seconds, "status", 0)
