@@ -13,6 +13,14 @@
 
 **Cost.** Under retention, a query with a past `end` can need a `start`. A series without a reading in the range is looked up in three more ranges.
 
-**Limit.** A series that has any number is taken for numeric, so its expired strings do not cause a refusal.
+**Limit.** A series that has any number is taken for numeric, so its expired strings do not cause a refusal (`TestKnownIssueSilentSeriesIncludeOneWhoseLastStringHasExpired`).
+
+| Option | Why not |
+|---|---|
+| Refuse every series whose period of silence starts below the readings floor | Not built. It refuses all dead numeric sensors there, whose answers are right |
+| Refuse if the daily rollups record a day without numbers in that period (`ListDaysWithoutNumbers`) | Built and discarded. It passes the test above, but refused a numeric series whose later readings were deleted, and still listed one whose string expired before a rollup covered it |
+| The same without the days of tombstones, as for [a late selector](late-selector-missed-expired-strings.md) | Not built. That entry records that a rebuild of the rollups can write the record for a numeric series, which would refuse a dead sensor of a live source; declaring it a direction did not reproduce that. The records are also local, so replicas could disagree |
+
+A complete fix needs a replicated record of each series' last string, which is a new stored form.
 
 **Test.** `TestSilentSeriesMatchTheWholeHistory` compares 16,000 random queries with the history before expiry; 1,500 seeds passed once. It failed the first version of the fix at seed 10, where `start` followed the period of silence and an expired string lay between them.
