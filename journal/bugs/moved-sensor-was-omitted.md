@@ -40,3 +40,16 @@ A label in the sensor avoids that cost. An unrelated series that happens to send
 **Left.** A move of up to an hour, or to a series that also sends around the gap, still counts as an outage (`TestKnownIssueBriefMoveOfASensorOmitsThatTime`). The summaries do not show shorter gaps, and jitter would produce many.
 
 **Test.** `TestSensorThatMovesAwayAndBackIsRefused`, from readings and from rollups.
+
+## What an independent model's test of that rule found
+
+2,544 queries of real data had the same answers as before, except for the first case. None of these is fixed. The rule stays, because a refusal that a label avoids is better than a silent omission.
+
+| Case | Result |
+|---|---|
+| A lidar sends `wind` from 08:00 to 16:00, and the turbine's `wind` has one outage of 14 hours | **A regression:** 400 for the whole month. The check looks only two hours to a day around the gap |
+| Two moves of 10 hours, 2 hours apart; a move of 3 hours every night | Still omitted: 240 and 1,260 of 1,440 readings. Each move counts as data around the other |
+| A move at 23:51 | That day has 1,431 of 1,440 readings. The refused range is the gap's interior, not the whole gap |
+| A concurrent series of the same name | A daily `bin_by` of a year takes 16 ms instead of 3.4, or 34 instead of 6.5 after expiry. `where` beside a string of 1 Hz takes 11 ms instead of 1.9 |
+
+Left to try: count the other series as independent only if it has data while the sensor also sends, over the query's range and a margin, and refuse the exact gap.
