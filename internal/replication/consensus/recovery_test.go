@@ -354,21 +354,26 @@ func TestPromotionWaitsUntilTheLearnerHasSyncedTheMembership(t *testing.T) {
 // B is removed without learning of any change. C is removed with D's promotion in its log, but not that it has committed.
 // Both disks stay trusted, and are a majority of the last membership that they know to be committed.
 func TestTrustedMajorityMustCoverEveryReportedMembership(t *testing.T) {
-	c := newCluster(t)
-	oldA := c.copyDisk(A)
-	c.applyChanges([]topology.ReplicaID{A, C, D}, Change{Kind: AddLearner, Replica: D})
-	c.proposeChange(A, Promote, D)
-	c.run(A, C)
-	c.dropMessages()
-	c.tick(4, A, D)
-	c.dropMessages()
-	c.applyChanges([]topology.ReplicaID{A, D}, Change{Kind: Remove, Replica: B})
-	c.applyChanges([]topology.ReplicaID{A, D, E}, Change{Kind: AddLearner, Replica: E}, Change{Kind: Promote, Replica: E}, Change{Kind: Remove, Replica: C}, Change{Kind: Remove, Replica: D})
-	c.placement = Placement{Replicas: []topology.ReplicaID{A, E}}
-	c.restore(A, oldA)
-	c.restore(D, DurableState{})
-	c.requireNoLeader(A, B, C, D)
-	c.requireProgress(A, E)
+	for _, isLossEvident := range []bool{true, false} {
+		c := newCluster(t)
+		oldA, oldD := c.copyDisk(A), DurableState{}
+		c.applyChanges([]topology.ReplicaID{A, C, D}, Change{Kind: AddLearner, Replica: D})
+		c.proposeChange(A, Promote, D)
+		c.run(A, C)
+		c.dropMessages()
+		if !isLossEvident { // Evident losses of A and D alone make the group wait for the operator.
+			oldA, oldD = c.copyDisk(A), c.copyDisk(D)
+		}
+		c.tick(4, A, D)
+		c.dropMessages()
+		c.applyChanges([]topology.ReplicaID{A, D}, Change{Kind: Remove, Replica: B})
+		c.applyChanges([]topology.ReplicaID{A, D, E}, Change{Kind: AddLearner, Replica: E}, Change{Kind: Promote, Replica: E}, Change{Kind: Remove, Replica: C}, Change{Kind: Remove, Replica: D})
+		c.placement = Placement{Replicas: []topology.ReplicaID{A, E}}
+		c.restore(A, oldA)
+		c.restore(D, oldD)
+		c.requireNoLeader(A, B, C, D)
+		c.requireProgress(A, E)
+	}
 }
 
 // The entry that only A reported may have committed since, in a membership that only the placement shows.
