@@ -20,9 +20,10 @@ func (r *Replica) hasEntry(position Position) bool {
 	return position.Index <= r.commit || r.log.contains(position)
 }
 
-// DropExcessBatches precedes HandleMessage. It ends the entries of m before the first new batch that exceeds Config.MeasureDiskLimit.
+// DropExcessBatches precedes HandleMessage. It ends the entries of m before the first new batch that exceeds Config.MeasureDiskLimit,
+// unless the leader has set m.Flag.
 func (r *Replica) DropExcessBatches(m *Message) {
-	if len(m.Entries) == 0 || m.Kind != MessageAppend || m.Term < r.hard.Term || r.config.MeasureDiskLimit == nil {
+	if len(m.Entries) == 0 || m.Kind != MessageAppend || m.Flag || m.Term < r.hard.Term || r.config.MeasureDiskLimit == nil {
 		return
 	}
 	limitBytes := r.config.MeasureDiskLimit()
@@ -53,6 +54,14 @@ func (r *Replica) computeStatedLevel() DiskLevel {
 		}
 	}
 	return r.config.DiskLevel
+}
+
+// overridesDiskLimit reports whether p has dropped a batch that no majority can store, even once all failed voters have returned.
+// Only a deletion could then free space, and it waits behind that batch. An exhausted follower that needs segments receives no batch to drop.
+func (r *Replica) overridesDiskLimit(p *progress) bool {
+	return p.disk.statedLevel == diskOverflowing && !r.hasQuorumOfFollowers(r.Membership(), func(other *progress) bool {
+		return other.disk.statedLevel < DiskExhausted || other.disk.statedLevel == DiskExhausted && other.state < stateSealing
+	})
 }
 
 // SumUnappliedBytes returns the size of the entries that are in the log and not yet in a memtable.

@@ -164,6 +164,29 @@ func TestBurstBesideAFailedFollowerLeavesTheSpaceForFlushes(t *testing.T) {
 	}
 }
 
+// The leader accepts the batch on the credits that both followers stated before their disks were filled.
+func TestBatchThatBothFollowersDropBlocksNoDeletion(t *testing.T) {
+	m := newSmallDiskMesh(t)
+	for _, node := range []topology.NodeID{followerNode, thirdNode} {
+		h, allocator := m.nodes[node], m.allocators[node]
+		disk := h.options.FS.(*memfs.FS)
+		disk.SetCapacity(disk.UsedBytes() + 2*largeBatchBytes)
+		h.RecordSpareBytes(allocator.Measure())
+	}
+	batch := m.startBatch(remoteShard, largeBatchBytes*7/8)
+	m.runHeartbeats(2)
+	if batch.Outcome == Committed {
+		t.Fatal("the batch is committed at once, expected both followers to drop it")
+	}
+	m.runHeartbeats(40)
+	deletion := &Write{Parts: []Part{{Shard: remoteShard, Command: encodeTestDeletion(t, row.AllTime)}}, Done: func() {}}
+	m.nodes[originNode].StartWrite(deletion)
+	m.runHeartbeats(20)
+	if actual := deletion.Parts[0].Outcome; actual != Committed {
+		t.Fatalf("the deletion has outcome %d, expected a commit", actual)
+	}
+}
+
 func TestBatchBeyondTheCreditsBlocksNoSmallerOne(t *testing.T) {
 	m := newSmallDiskMesh(t, followerNode, leaderNode, thirdNode)
 	large, small := m.startBatch(remoteShard, smallDiskBytes/2), m.startBatch(remoteShard, 1<<10)
