@@ -52,6 +52,9 @@ var mutants = []mutant{
 	{"lost majority ignores an unreported removal", "replication/consensus.TestLossOfTheMajorityAfterARemovalWaitsForTheOperator", false, []substitution{
 		{"replication/consensus/quorum.go", "len(m.Voters) > 2 && ", "false && "},
 	}},
+	{"lost majority ignores an unreported promotion", "replication/consensus.TestLossOfTheMajorityAfterAPromotionWaitsForTheOperator", false, []substitution{
+		{"replication/consensus/quorum.go", "m.Incoming == 0 && ", "false && "},
+	}},
 	{"any voter leaves a joint membership", "replication/consensus.TestThirdVoterIsRemovedOnlyAfterTheJointMembershipHasEnded", false, []substitution{
 		{"replication/consensus/membership.go", "case current.Incoming != 0 && id != current.Outgoing", "case false && id != current.Outgoing"},
 	}},

@@ -36,9 +36,15 @@ func (m Membership) hasMajority(ids []topology.ReplicaID) bool {
 	return m.HasQuorum(func(id topology.ReplicaID) bool { return slices.Contains(ids, id) })
 }
 
-// canCommitWithOnly reports whether ids include a quorum of m, or of the voters that remain after the next removal.
-// A removal takes effect once it is appended, so no other replica needs to know of it. A group of two voters does not shrink.
+// canCommitWithOnly reports whether ids include a quorum of m, or of the voters after the next removal or promotion.
+// A change takes effect once it is appended, so no other replica needs to know of it. A group of two voters does not shrink.
 func (m Membership) canCommitWithOnly(ids []topology.ReplicaID) bool {
+	// A joint membership ends before a promotion, and a joint promotion needs a quorum of m.
+	if m.Incoming == 0 && slices.ContainsFunc(m.Learners, func(promoted topology.ReplicaID) bool {
+		return Membership{Voters: append(slices.Clip(m.Voters), promoted)}.hasMajority(ids)
+	}) {
+		return true
+	}
 	removable := m.Voters
 	if m.Incoming != 0 {
 		removable = []topology.ReplicaID{m.Outgoing, m.Incoming}

@@ -200,3 +200,103 @@ func TestLostDiskOfAReportedRemovalIsNoSecondLoss(t *testing.T) {
 		c.requireProgress(A, B, D)
 	}
 }
+
+// newClusterWithVoters returns a group that A leads. voters is a prefix of A, B, C, D, and all of them have synced that membership.
+func newClusterWithVoters(t *testing.T, voters ...topology.ReplicaID) *testCluster {
+	if len(voters) == 4 {
+		return newJointCluster(t, 0)
+	}
+	c := newCluster(t)
+	if len(voters) < 3 {
+		c.nodes[A].ForceRecovery(0)
+		c.commit(A)
+	}
+	if len(voters) == 2 {
+		c.applyChanges(voters, Change{Kind: AddLearner, Replica: B}, Change{Kind: Promote, Replica: B})
+	}
+	c.commit(A, slices.Clone(voters[1:])...)
+	return c
+}
+
+// startOnEmptyDisk restarts id as a node does whose cluster map shows that it has held a replica.
+func (c *testCluster) startOnEmptyDisk(id topology.ReplicaID) {
+	c.restore(id, DurableState{HardState: HardState{DataLoss: LossProven}})
+}
+
+// The smallest quorum commits the promotion of E, and then an entry that no other replica has. All of its replicas lose their disks.
+func TestLossOfTheMajorityAfterAPromotionWaitsForTheOperator(t *testing.T) {
+	for _, test := range []struct {
+		voters, quorum []topology.ReplicaID
+		replaced       topology.ReplicaID
+	}{
+		{[]topology.ReplicaID{A, B}, []topology.ReplicaID{A, E}, 0},
+		{[]topology.ReplicaID{A, B}, []topology.ReplicaID{A, E}, B},
+		{[]topology.ReplicaID{A, B, C}, []topology.ReplicaID{A, B, E}, 0},
+		{[]topology.ReplicaID{A, B, C}, []topology.ReplicaID{A, B}, C},
+		{[]topology.ReplicaID{A, B, C}, []topology.ReplicaID{A, C, E}, C},
+		{[]topology.ReplicaID{A, B, C, D}, []topology.ReplicaID{A, B, E}, 0},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := newClusterWithVoters(t, test.voters...)
+			members := append(slices.Clone(test.voters), E)
+			c.applyChanges(members, Change{Kind: AddLearner, Replica: E})
+			if _, err := c.nodes[A].ProposeChange(Change{Kind: Promote, Replica: E, Replaced: test.replaced}); err != nil {
+				t.Fatal(err)
+			}
+			c.commit(A, slices.Clone(test.quorum[1:])...)
+			for _, id := range test.quorum {
+				c.startOnEmptyDisk(id)
+			}
+			c.requireNoLeader(members...)
+			if !c.nodes[A].IsMajorityLost() {
+				t.Errorf("replica %v reports no lost majority", A)
+			}
+		})
+	}
+}
+
+// The learner E is still in term 0, because no message of the leader has reached it.
+func TestNewLearnerIsNoSecondLostDisk(t *testing.T) {
+	for _, voters := range [][]topology.ReplicaID{{A, B}, {A, B, C}, {A, B, C, D}} {
+		for _, learnerState := range []string{"running", "polling", "catching up"} {
+			t.Run(fmt.Sprintf("%v, %s", voters, learnerState), func(t *testing.T) {
+				c := newClusterWithVoters(t, voters...)
+				members := append(slices.Clone(voters), E)
+				c.applyChanges(voters, Change{Kind: AddLearner, Replica: E})
+				c.step(E)
+				if learnerState != "running" {
+					c.reboot(E)
+				}
+				if learnerState == "catching up" {
+					c.isHeld = func(m *Message) bool { return m.To == E && m.Kind != MessageReport }
+					c.nodes[E].addPollTarget(B)
+					c.tick(electionTicks, members...)
+					c.isHeld = nil
+					c.dropMessages()
+					if learner := c.nodes[E]; learner.IsPolling() || !learner.IsRecovering() {
+						t.Fatalf("replica %v is not catching up (polling: %t)", E, learner.IsPolling())
+					}
+				}
+				c.startOnEmptyDisk(A)
+				c.requireProgress(members...)
+			})
+		}
+	}
+}
+
+func TestOneLostDiskBesideALearnerIsRebuilt(t *testing.T) {
+	for _, voters := range [][]topology.ReplicaID{{A}, {A, B}, {A, B, C}} {
+		members := append(slices.Clone(voters), E)
+		for _, lost := range members {
+			c := newClusterWithVoters(t, voters...)
+			c.applyChanges(members, Change{Kind: AddLearner, Replica: E})
+			c.startOnEmptyDisk(lost)
+			if len(voters) == 1 && lost == A { // The sole voter is a majority.
+				c.nodes[A].addPollTarget(E)
+				c.requireNoLeader(members...)
+				continue
+			}
+			c.requireProgress(members...)
+		}
+	}
+}

@@ -381,7 +381,8 @@ func (r *Replica) evaluateReports() {
 	state.floor = floor
 	// A holder that is no longer a member can redeem nothing that counts.
 	r.hard.OwnShutdownToken = ShutdownToken{}
-	if r.hard.Term == 0 && floor.Index > 0 {
+	// Term 0 proves no loss in a learner, which may have rebooted before the leader's first message.
+	if r.hard.Term == 0 && floor.Index > 0 && slices.ContainsFunc(memberships, func(m Membership) bool { return m.IsVoter(r.id) }) {
 		r.hard.DataLoss = LossProven
 	}
 	if state.phase == phasePoll || term > r.hard.Term {
@@ -428,21 +429,25 @@ func (r *Replica) IsMajorityLost() bool {
 	isBeforeFirstTerm := !slices.ContainsFunc(reports, func(other report) bool { return other.term > r.config.RestoredTerm })
 	// Before the first election, term 0 is no evidence.
 	hasLog := slices.ContainsFunc(reports, func(other report) bool { return other.last.Index > 0 })
-	var lost []topology.ReplicaID
 	newest := own
 	for _, report := range reports {
-		if report.hasLostData || hasLog && report.term == 0 || r.isProvenOld(report) {
-			lost = append(lost, report.from)
-		}
 		if newest.last.IsOlderThan(report.last) {
 			newest = report
+		}
+	}
+	var lost []topology.ReplicaID
+	for _, report := range reports {
+		// A new learner is in term 0 on an intact disk.
+		isVoter := membership.IsVoter(report.from) || newest.latest.IsVoter(report.from)
+		if report.hasLostData || hasLog && report.term == 0 && isVoter || r.isProvenOld(report) {
+			lost = append(lost, report.from)
 		}
 	}
 	if isBeforeFirstTerm {
 		// The first election needs every founder, so one that has never voted on its first disk proves that there was none.
 		return len(membership.Voters) > 0 && !slices.ContainsFunc(membership.Voters, func(id topology.ReplicaID) bool { return !slices.Contains(lost, id) })
 	}
-	// The membership of the newest log may have committed, and so may a removal that only the lost disks held.
+	// The membership of the newest log may have committed, and so may a change that only the lost disks held.
 	return membership.hasMajority(lost) || newest.latest.canCommitWithOnly(lost)
 }
 
