@@ -35,4 +35,10 @@ Joint memberships, disk credits and link windows add work to every commit. These
 | M readings per CPU second | 2.18, 2.30, 2.43 | 2.51, 2.33, 2.48 |
 | p99 of writes, ms | 40, 41, 39 | 64, 41, 41 |
 
-No cost shows, and the ranges overlap, so no gain is shown either. The p99 of 64 ms was not examined.
+| Later, in the order of the pairs | 2551e67a | 28488025 |
+|---|---|---|
+| M readings per CPU second | 2.01, 2.43, 2.13 | 2.31, 2.59, 2.21 |
+| Seconds that the virtual CPUs waited for the host | 359, 0, 143 | 41, 57, 69 |
+| p99 of writes, ms | 43, 39, 46 | 40, 72, 44 |
+
+No cost shows, and the ranges overlap, so no gain is shown either. Two of the six runs with the fixes had a p99 of 64 and 72 ms, and none of 2551e67a was over 46. That was not examined.
