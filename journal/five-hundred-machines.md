@@ -110,3 +110,7 @@ The load was 4.1 M readings/s with a burst to 10.2, and 1,000 dashboards. One zo
 - 9% of its panels failed. Cut-off nodes still hold a query for up to 11 s, and then often call it an overload.
 
 **Mistake.** The machines were returned before the generators' files had been fetched. So the latency of acknowledged writes, the other two generators' checks, and the zones to which the drained replicas went are unknown.
+
+## The release candidate
+
+Question: does the code of 0.7.0, with joint memberships and disk credits, form on about 1,000 machines, and carry 40 M readings/s with a burst to 100 M/s while 5% fail, to a completed data check? No such run has had this code, and none that size.
