@@ -140,7 +140,13 @@ func requireNewArchive(t *testing.T, path string) {
 
 func createArchive(t *testing.T, path, directory string) {
 	t.Helper()
-	runTar(t, "-czf", path, "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", directory, ".")
+	createArchiveOf(t, path, directory, ".")
+}
+
+// createArchiveOf archives only the given entries of directory.
+func createArchiveOf(t *testing.T, path, directory string, entries ...string) {
+	t.Helper()
+	runTar(t, append([]string{"-czf", path, "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", directory}, entries...)...)
 }
 
 // TestGenerate writes a directory with merged and flushed segments, a base manifest, a tombstone, expired

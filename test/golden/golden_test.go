@@ -38,7 +38,11 @@ type expectation struct {
 	// ExpiredCounts maps a name of Series to the number of its numeric readings that only rollups hold.
 	ExpiredCounts map[string]int `json:"expired_counts,omitempty"`
 
-	// The remaining fields are set in the tiered archives.
+	// Retries and CursorReadingCount are set in the replicated archives. Their Cursor follows that many readings of longSelector.
+	Retries            []retry `json:"retries,omitempty"`
+	CursorReadingCount int     `json:"cursor_reading_count,omitempty"`
+
+	// The remaining fields are set in the tiered archives, and ScopedToken and Cursor also in the replicated ones.
 	ScopedToken  string `json:"scoped_token,omitempty"`
 	RevokedToken string `json:"revoked_token,omitempty"`
 	// ScopedBatch is the body that ScopedToken has written with scopedBatchID, and then corrected.
