@@ -36,6 +36,11 @@ The narrow set comes first, so that the three blades of a turbine, which change 
 
 In another model's 250 random histories, silently wrong results fell from 25 to 0. In 5 the command now exits with 1 although its result is right, because it takes a change of another blade for a possible end.
 
+That stays open (`TestKnownIssueEndSeriesTakesAChangeOfAnotherSourceForAPossibleEnd`), because the stored data is the same for two histories that need different markers.
+Take `1a`, `2c`, then `1b` and `2d` together, then `1a` again, with a marker of `2c` where `1b` begins. If the digit is a blade, `2c` became `2d`, and `1a` ends where `1b` begins.
+If it is a site, `1a` may have become `2c` and then `1b`, beside a new source `2d`, and `1a` ends where `2c` begins. Both commands write the same marker, which does not name its successor.
+Any rule that exits with 0 for the first counts time twice, silently, in the second. A fix needs a stored successor, or an option that names the tags which identify a source.
+
 **Limit.** If the shard key itself changes, the chain is followed only through the tags of the current command. The wider set would be the whole farm.
 
 **Cost.** One request for the cluster's shard key, three more queries per series, and five or more if its successor has earlier readings.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // Each turbine gives 1,000 kW for one hour, and changes a tag in that hour. The readings alone look like those of two sources.
@@ -216,4 +217,30 @@ func TestEndSeriesEndsAReturningValueAcrossChangesOfOtherTags(t *testing.T) {
 			t.Errorf("%+v has the integral %q with the error %v, expected 4", current, output, err)
 		}
 	}
+}
+
+// Blade 1 has the owners a, b, a. Blade 2 changes from c to d when b begins, so its marker might also be that of a series between a and b.
+func TestKnownIssueEndSeriesTakesAChangeOfAnotherSourceForAPossibleEnd(t *testing.T) {
+	runInParallel(t)
+	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 1}).Nodes[0]
+	const start = 1_699_920_000
+	var lines strings.Builder
+	for blade, owners := range []string{"a-ba", "-cdd"} { // Each letter is one hour at 1 kW. A hyphen is an hour without a reading.
+		for hour, owner := range owners {
+			if owner != '-' {
+				fmt.Fprintf(&lines, "m,blade=%d,owner=%c,turbine=t1 power=1 %d000000000\n", blade+1, owner, start+3600*hour)
+			}
+		}
+	}
+	requireWrite(t, node, "", lines.String(), http.StatusNoContent)
+	requireCommand(t, node, "end-series", `{blade="2",owner="c"}`, "--successor", "owner=d", "--confirm")
+	_, result := node.Run("end-series", `{blade="1",owner="b"}`, "--successor", "owner=a", "--confirm")
+	if result != nil && !strings.Contains(result.Error(), "may count twice") {
+		t.Fatalf("end-series failed with %v, expected success or an uncertain end", result)
+	}
+	output, err := node.Run("export", `{blade="1"}`, "--group-by", "", "--max-gap", "5h", "--functions", "integral", "--start", fmt.Sprint(start), "--end", fmt.Sprint(start+4*3600))
+	if err != nil || !strings.HasSuffix(strings.TrimSpace(output), ",4") {
+		t.Fatalf("the integral is %q with the error %v, expected 4", output, err)
+	}
+	knownissue.ExpectFailure(t, result)
 }
