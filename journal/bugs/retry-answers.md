@@ -48,11 +48,20 @@ A merge after 10 minutes removes 8 bytes of each. Readings per server CPU second
 
 Three random runs through a rolling upgrade from 0.6.0, with changes of floors and selectors and with deletions, found no false confirmation and no revived reading. Of the retried lines that were stored before the upgrade, 243 of 536 got the conservative answer `retention`.
 
-`TestRetriesApplyOnceAcrossTheUpgradeToFormat7` runs the model on three nodes of 0.6.0, upgrades one at a time, and retries after the raise and after a restore. A row that the first answer has refused may be stored by a retry, once.
-A stored row may be reported only with the cause `retention`, and only below the floor of the upgrade. Two retries of a batch must agree, and none may undo a correction or a deletion.
-It failed for both planted bugs: a shard that ignores its unlisted floor, and one that takes a record of 0.6.0 for proof that all rows are stored.
-Its workload avoids three open bugs: 0.6.0 always has a selector, its batches are retried under their own scope, and in a mixed cluster a [batch of the Go client](go-client-kept-row-during-upgrade.md) has one row.
-It sends no retry before the raise. 30 seeds passed.
+`TestRetriesApplyOnceAcrossTheUpgradeToFormat7` runs the model on three nodes of 0.6.0, and upgrades one at a time. It retries while the last node is stopped, after the raise, and after a restore. No retry may undo a correction or a deletion, or confirm a row that is not stored.
+Its first version failed for both planted bugs: a shard that ignores its unlisted floor, and one that takes a record of 0.6.0 for proof that all rows are stored.
+A batch from format version 7 on must get its first answer. For earlier ones, the model tolerates or avoids these cases:
+
+| Case | Why it remains |
+|---|---|
+| No retry while a node runs 0.6.0 | That node may lead the shard, and guesses the answer |
+| A stored row may be reported as expired: only below the floor of the upgrade, with the cause `retention`. With `accept_partial=false` that is a partial write | Its record does not list the expired rows, and 0.6.0 must be able to read every record until the raise |
+| A retry may store a row that the first answer has refused, once | 0.6.0 records nothing of a part whose rows are all expired, so the retry is equal to a first attempt |
+| Two retries must agree only after the raise, and for a batch with a kept row below the floor only after the restore | Until the raise, the floor of the conservative answer still rises. Only [replicas that have applied such a row](go-client-kept-row-during-upgrade.md) can confirm it |
+| 0.6.0 always has a selector | Without one it drops batch IDs; see above |
+| A scoped batch is retried under its own scope, and until the raise every batch is | [Its record has no shared key](retry-identity.md), and a node sends none below format version 7 |
+
+It used to avoid three more: batches of the Go client with several rows in a mixed cluster, any retry before the raise, and the retry of an unscoped batch under a scope. It also checks the Go client's cause now. 40 seeds passed.
 
 **Tests.** `TestRetriesGetTheirFirstAnswerAcrossRetentionScopesAndARestore` (a model that tolerates no differing answer), `TestRetryClaimsOnlyWhatTheRecordsOfItsBatchShow`, `TestBatchIDLastsUntilTheRollupsFloor`,
 `TestOnlyTheFloorOfAShardRefusesRows`, `TestRowIsNotRefusedForAnUncommittedFloor`. The churn workload again retries every batch, at any age, and requires 204.

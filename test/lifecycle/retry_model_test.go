@@ -45,9 +45,12 @@ type modelBatch struct {
 	// predatesFormat7 means that the batch has no record of its expired rows, and is identified by the scope of the token at tokenIndex.
 	predatesFormat7 bool
 	tokenIndex      int
-	// lastRefusedIndexes are those of the last retry of such a batch, if isRetried.
+	isRetried       bool
+	// hasKeptRow means that such a batch has stored a row below the floor, which only the replicas that have applied it can confirm.
+	hasKeptRow bool
+	// lastRefusedIndexes are those of the last retry of such a batch, if hasFinalAnswer.
 	lastRefusedIndexes []int
-	isRetried          bool
+	hasFinalAnswer     bool
 }
 
 // retryModel requires that every retry gets the first answer of its batch, and changes nothing.
@@ -65,11 +68,12 @@ type retryModel struct {
 	step         int
 	// retryCounts counts the retried rows below the floor, by whether the first answer has refused them.
 	retryCounts map[bool]int
-	// isBeforeFormat7 holds while a node runs 0.6.0, and isUpgrading once another does not. upgradeFloor is the readings floor at the end of that time.
-	isBeforeFormat7, isUpgrading bool
-	upgradeFloor                 int64
-	// lastMessage is the last answer to line protocol.
-	lastMessage string
+	// runsPreviousRelease holds while a node runs 0.6.0. upgradeFloor is the readings floor at the end of isBeforeFormat7.
+	isBeforeFormat7, runsPreviousRelease, isRestored bool
+	upgradeFloor                                     int64
+	// lastMessage is the last answer to line protocol, and lastRefusedRows that to the Go client.
+	lastMessage     string
+	lastRefusedRows []goclient.RefusedRow
 }
 
 func newRetryModel(t *testing.T, seed uint64, options harness.Options) *retryModel {
@@ -80,7 +84,8 @@ func newRetryModel(t *testing.T, seed uint64, options harness.Options) *retryMod
 
 // selectTokenIndex takes nil for a write without a batch ID.
 func (m *retryModel) selectTokenIndex(batch *modelBatch) int {
-	if batch != nil && batch.predatesFormat7 {
+	// Only a batch without a scope has the shared key: TestKnownIssueRetryUnderAnotherScopeOfABatchFromBeforeFormat7.
+	if batch != nil && batch.predatesFormat7 && (batch.tokenIndex != 0 || m.isBeforeFormat7) {
 		return batch.tokenIndex
 	}
 	return m.random.IntN(len(m.tokens))
@@ -143,6 +148,7 @@ func (m *retryModel) sendThroughClient(batch *modelBatch) (refusedIndexes []int)
 	}
 	err = writer.Write(m.t.Context(), &encoded)
 	if refusal, isRefused := errors.AsType[*goclient.RefusedRowsError](err); isRefused {
+		m.lastRefusedRows = refusal.Rows
 		for _, refused := range refusal.Rows {
 			refusedIndexes = append(refusedIndexes, refused.Index)
 		}
@@ -180,9 +186,6 @@ func (m *retryModel) writeBatch() (confirmed []modelRow) {
 	}
 	if m.isBeforeFormat7 {
 		batch.tokenIndex, batch.predatesFormat7 = m.selectTokenIndex(nil), true
-		if m.isUpgrading && batch.usesGoClient { // See TestKnownIssueGoClientReportsAKeptRowAsExpiredDuringTheUpgrade.
-			batch.rows = batch.rows[:1]
-		}
 	}
 	m.batches = append(m.batches, batch)
 	batch.refusedIndexes = m.sendBatch(batch)
@@ -193,6 +196,7 @@ func (m *retryModel) writeBatch() (confirmed []modelRow) {
 			m.t.Fatalf("%+v was refused, expected only rows below the floor", current)
 		}
 	}
+	batch.hasKeptRow = m.isBeforeFormat7 && slices.ContainsFunc(confirmed, m.isBelowFloor)
 	return confirmed
 }
 
@@ -200,25 +204,35 @@ func (m *retryModel) isBelowFloor(subject modelRow) bool {
 	return subject.timestamp < computeMidnight(m.floorAgeDays).UnixNano()
 }
 
+// isReportedAsExpired reports whether the last answer gives the row at index the cause retention.
+func (m *retryModel) isReportedAsExpired(index int) bool {
+	return regexp.MustCompile(fmt.Sprintf(`"line":%d,[^}]*"retention"`, index+1)).MatchString(m.lastMessage) ||
+		slices.ContainsFunc(m.lastRefusedRows, func(refused goclient.RefusedRow) bool {
+			return refused.Index == index && strings.Contains(refused.Reason, "retention")
+		})
+}
+
 // retryEarlierBatch retries a batch from before format version 7, and returns the rows that the retry stores.
 // Those are rows that all earlier answers have refused. Only below upgradeFloor may it report a stored row, and only as expired.
 func (m *retryModel) retryEarlierBatch(batch *modelBatch) (confirmed []modelRow) {
-	wasRetried := batch.isRetried
-	batch.isRetried, m.lastMessage = true, ""
+	if m.isBeforeFormat7 {
+		m.upgradeFloor = computeMidnight(m.floorAgeDays).UnixNano()
+	}
+	batch.isRetried, m.lastMessage, m.lastRefusedRows = true, "", nil
 	actual := m.sendBatch(batch)
-	if wasRetried && !slices.Equal(actual, batch.lastRefusedIndexes) {
+	if batch.hasFinalAnswer && !slices.Equal(actual, batch.lastRefusedIndexes) {
 		m.t.Fatalf("the retry of %+v refused the rows %v, expected those of the previous retry: %s", batch, actual, m.lastMessage)
 	}
-	batch.lastRefusedIndexes = actual
+	batch.lastRefusedIndexes, batch.hasFinalAnswer = actual, m.isRestored || !m.isBeforeFormat7 && !batch.hasKeptRow
 	for index, current := range batch.rows {
 		switch wasRefused, isRefused := slices.Contains(batch.refusedIndexes, index), slices.Contains(actual, index); {
 		case wasRefused && !isRefused:
 			batch.refusedIndexes = slices.DeleteFunc(batch.refusedIndexes, func(refused int) bool { return refused == index })
 			m.values[current], confirmed = 1, append(confirmed, current)
+			batch.hasKeptRow = batch.hasKeptRow || m.isBeforeFormat7
 		case !wasRefused && isRefused:
-			if current.timestamp >= m.upgradeFloor || strings.Contains(m.lastMessage, "nothing was stored") ||
-				m.lastMessage != "" && !regexp.MustCompile(fmt.Sprintf(`"line":%d,[^}]*"retention"`, index+1)).MatchString(m.lastMessage) {
-				m.t.Fatalf("the retry of %+v refused the stored row %d, expected that only below %d and with the cause retention: %s", batch, index, m.upgradeFloor, m.lastMessage)
+			if current.timestamp >= m.upgradeFloor || strings.Contains(m.lastMessage, "nothing was stored") || !m.isReportedAsExpired(index) {
+				m.t.Fatalf("the retry of %+v refused the stored row %d, expected that only below %d and with the cause retention: %s%v", batch, index, m.upgradeFloor, m.lastMessage, m.lastRefusedRows)
 			}
 		}
 	}
@@ -266,7 +280,7 @@ func (m *retryModel) runStep() (confirmed []modelRow) {
 	}
 	batch := m.batches[m.random.IntN(len(m.batches))]
 	switch {
-	case choice < 28 && m.isBeforeFormat7: // 0.6.0 guesses the answer to a retry.
+	case choice < 28 && m.runsPreviousRelease: // 0.6.0 guesses the answer to a retry.
 		return m.writeBatch()
 	case choice < 28:
 		return m.retryBatch(batch)
@@ -319,6 +333,7 @@ func (m *retryModel) runAcrossARestore(stepCount int) {
 	backup := m.t.TempDir()
 	requireOutput(m.t, m.cluster.Nodes[0], "000001-", "backup", backup, "--token", m.tokens[0])
 	m.startCluster(harness.Options{Nodes: 1, Backup: backup})
+	m.isRestored = true
 	m.runSteps(stepCount)
 	for _, batch := range m.batches {
 		m.requireValues(m.retryBatch(batch))

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/harness"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 var upgradeSeedCount = flag.Int("seeds", 1, "number of seeds of the model of retries across an upgrade")
@@ -33,9 +32,12 @@ func findFormat6Binary(t *testing.T) string {
 
 func (m *retryModel) upgradeNode(node *harness.Node) {
 	node.Stop()
+	if node == m.cluster.Nodes[len(m.cluster.Nodes)-1] { // The format version stays 6, but only this release answers.
+		m.runsPreviousRelease = false
+		m.runSteps(60)
+	}
 	m.cluster.SetBinary(harness.Binary(m.t))
 	node.Start()
-	m.isUpgrading = true
 }
 
 func TestRetriesApplyOnceAcrossTheUpgradeToFormat7(t *testing.T) {
@@ -44,7 +46,7 @@ func TestRetriesApplyOnceAcrossTheUpgradeToFormat7(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			m := newRetryModel(t, seed, harness.Options{Nodes: 3, Binary: previousBinary})
-			m.isBeforeFormat7 = true
+			m.isBeforeFormat7, m.runsPreviousRelease = true, true
 			m.postForm("retention", url.Values{"readings": {formatPeriod(m.floorAgeDays)}, "keep": {unusedSelector}})
 			for _, node := range m.cluster.Nodes {
 				m.runSteps(30)
@@ -60,10 +62,11 @@ func TestRetriesApplyOnceAcrossTheUpgradeToFormat7(t *testing.T) {
 	}
 }
 
-// The node stores the kept row, and has the client send it again. Below format version 7, the shard takes that for a retry.
-func TestKnownIssueGoClientReportsAKeptRowAsExpiredDuringTheUpgrade(t *testing.T) {
+// The node stores the kept row, and has the client send it again. Below format version 7, no record tells that it is stored.
+func TestGoClientReportsOnlyTheExpiredRowDuringTheUpgrade(t *testing.T) {
 	m := newRetryModel(t, 0, harness.Options{Nodes: 3, Binary: findFormat6Binary(t)})
 	m.postForm("retention", url.Values{"readings": {formatPeriod(m.floorAgeDays)}, "keep": {"kept"}})
+	m.isBeforeFormat7 = true
 	m.cluster.Nodes[2].Stop()
 	for _, node := range m.cluster.Nodes[:2] {
 		m.upgradeNode(node)
@@ -75,9 +78,10 @@ func TestKnownIssueGoClientReportsAKeptRowAsExpiredDuringTheUpgrade(t *testing.T
 		}
 		return nil
 	})
-	var result error
-	if refusedIndexes := m.sendBatch(&modelBatch{id: "first", usesGoClient: true, rows: []modelRow{{"t0", "expired", timestamp}, {"t0", "kept", timestamp}}}); !slices.Equal(refusedIndexes, []int{0}) {
-		result = fmt.Errorf("the rows %v were refused, expected only row 0", refusedIndexes)
+	batch := &modelBatch{id: "first", usesGoClient: true, predatesFormat7: true, rows: []modelRow{{"t0", "expired", timestamp}, {"t0", "kept", timestamp}}}
+	for _, attempt := range []string{"first attempt", "retry"} {
+		if refusedIndexes := m.sendBatch(batch); !slices.Equal(refusedIndexes, []int{0}) {
+			t.Fatalf("the %s refused the rows %v, expected only row 0", attempt, refusedIndexes)
+		}
 	}
-	knownissue.ExpectFailure(t, result)
 }

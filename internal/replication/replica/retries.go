@@ -126,7 +126,8 @@ func (h *proposalHandler) readAnswer(shard *store.Store, command []byte, key row
 	answer.unlistedRows = store.FindRowsBelow(rows, repetition.ReadingsFloor)
 	// A node has never submitted a part of text without a row or an omission. So if the retry has the whole part, one of its rows is stored.
 	hasStoredRow := state == dedup.Applied && !header.Untrusted && header.ListsExpiredRows && omissions.Len() == 0
-	if len(answer.unlistedRows) > 0 && hasStoredRow && shard.ExpireTogether(rows, names) {
+	if len(answer.unlistedRows) > 0 && (hasStoredRow && shard.ExpireTogether(rows, names) ||
+		shard.HasStoredKeptRows(key, dedup.FingerprintRows(rows, answer.unlistedRows, names))) {
 		answer.unlistedRows = nil
 	}
 	if state == dedup.Partial {

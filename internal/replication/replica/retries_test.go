@@ -77,6 +77,22 @@ func TestRetryClaimsOnlyWhatTheRecordsOfItsBatchShow(t *testing.T) {
 	}
 }
 
+// After a refusal the Go client sends the rest of its batch, which the node has already committed without a list of the expired rows.
+func TestRestOfABatchFromBeforeFormat7IsConfirmed(t *testing.T) {
+	m := newHostMesh(t)
+	m.requireRefusedRows(store.EncodeRetention(10*segment.Day, math.MinInt64), Committed)
+	m.requireRefusedRows(store.EncodeKeep(keep.Declaration{Version: 1, Selectors: []string{`{turbine="kept"}`}}), Committed)
+	m.requireRefusedRows(encodeDayBatch(1, false, []int64{5, 6, 30}), Committed)
+	m.requireRefusedRows(encodeDayBatch(2, false, []int64{6, 30}), Committed)
+	for _, listsExpiredRows := range []bool{false, true} {
+		m.requireRefusedRows(encodeDayBatch(1, listsExpiredRows, []int64{5, 6, 30}), Committed)
+		// The first attempts may have refused the rows of the days 4 and 5, which a later selector has made writable.
+		m.requireRefusedRows(encodeDayBatch(1, listsExpiredRows, []int64{4, 5, 6, 30}), Expired, 0, 1, 2)
+		m.requireRefusedRows(encodeDayBatch(2, listsExpiredRows, []int64{5, 6, 30}), Expired, 0, 1)
+		m.requireRefusedRows(store.EncodeListingRetention(10*segment.Day, math.MinInt64), Committed)
+	}
+}
+
 func TestRowIsNotRefusedForAnUncommittedFloor(t *testing.T) {
 	m := newHostMesh(t)
 	m.requireRefusedRows(encodeDayBatch(1, true, []int64{30}), Committed)

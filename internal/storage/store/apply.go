@@ -36,10 +36,18 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	s.mutex.Lock()
 	s.active.RecordIndex(index)
 	hasOldRow := false
+	var keptFingerprintSum uint64
 	undefinedCount := s.active.AddRows(rows, s.catalog.Load(), s.floors.Readings, func(encoded row.Row) bool {
 		hasOldRow = true
-		return isRowKept(s.keep, s.floors, s.catalog.Load(), encoded)
+		isKept := isRowKept(s.keep, s.floors, s.catalog.Load(), encoded)
+		if isKept && header.HasID && !header.ListsExpiredRows {
+			keptFingerprintSum += dedup.FingerprintRow(encoded, s.catalog.Load())
+		}
+		return isKept
 	})
+	if keptFingerprintSum != 0 {
+		s.addUnlistedBatch(unlistedBatch{header.Key, keptFingerprintSum})
+	}
 	if len(s.expiredSeries) > 0 {
 		s.removeWrittenFromExpired(rows)
 	}

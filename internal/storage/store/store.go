@@ -59,6 +59,8 @@ type Store struct {
 	// expiredSeries is the result of CountExpiredSeries, without the series that were written since.
 	expiredSeries      series.Set
 	expiredSeriesCount int
+	// unlistedBatches has the last maxUnlistedBatches that this process has applied, oldest first.
+	unlistedBatches []unlistedBatch
 }
 
 // Seal freezes what was applied since the last seal as a pending segment that ends at last, even if it is

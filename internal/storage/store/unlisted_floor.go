@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -38,6 +39,34 @@ func (s *Store) findUnlistedFloor(readingsFloor int64) int64 {
 		return readingsFloor
 	}
 	return int64(binary.LittleEndian.Uint64(names.SourceKey(source - 1)[len(unlistedFloorKey):]))
+}
+
+// maxUnlistedBatches bounds Store.unlistedBatches. The Go client sends the rest of a batch at once after a refusal.
+const maxUnlistedBatches = 1024
+
+// unlistedBatch is a batch without row.BatchHeader.ListsExpiredRows that has stored rows below the readings floor.
+// Its records cannot tell which (journal/bugs/go-client-kept-row-during-upgrade.md).
+type unlistedBatch struct {
+	key row.BatchKey
+	// fingerprintSum is the sum of the fingerprints of those rows.
+	fingerprintSum uint64
+}
+
+// addUnlistedBatch requires Store.mutex.
+func (s *Store) addUnlistedBatch(batch unlistedBatch) {
+	s.unlistedBatches = append(s.unlistedBatches[max(0, len(s.unlistedBatches)+1-maxUnlistedBatches):], batch)
+}
+
+// HasStoredKeptRows reports whether fingerprints are those of exactly the rows below the readings floor that the batch with key has stored.
+// False proves nothing, because only unlistedBatches are known.
+func (s *Store) HasStoredKeptRows(key row.BatchKey, fingerprints row.Fingerprints) bool {
+	expected := unlistedBatch{key: key}
+	for index := range fingerprints.Len() {
+		expected.fingerprintSum += fingerprints.At(index)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.unlistedBatches, expected)
 }
 
 // ExpireTogether reports whether no floor can ever have refused some of rows, but not all. They have passed CheckIDs with names.

@@ -105,11 +105,16 @@ func FingerprintRows(rows []byte, ordinals []int, names *catalog.Catalog) (finge
 	for ordinal := 0; len(ordinals) > 0; ordinal++ {
 		var encoded row.Row
 		if encoded, rows = row.NextRow(rows); ordinal == ordinals[0] {
-			fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, names.FindSourceKey(encoded), names))
+			fingerprints = binary.LittleEndian.AppendUint64(fingerprints, FingerprintRow(encoded, names))
 			ordinals = ordinals[1:]
 		}
 	}
 	return fingerprints
+}
+
+// FingerprintRow returns the fingerprint of encoded, whose IDs are those of names.
+func FingerprintRow(encoded row.Row, names *catalog.Catalog) uint64 {
+	return fingerprintRow(encoded, names.FindSourceKey(encoded), names)
 }
 
 // fingerprintRow returns the fingerprint that encoded would have with sourceKey.
