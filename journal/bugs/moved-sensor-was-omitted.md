@@ -18,7 +18,7 @@ A sum with `where` over 3,000 turbines had medians of 27 and 25 ms with the sear
 
 That fix took every gap between two readings of the chosen series for an outage. A sensor that was in `plc` for 12 hours gave a sum of 12 instead of 24.
 
-**Fix.** `checkGaps` refuses the query if the other series has data in a gap of over an hour and none around it. Gaps come from hourly summaries, so the rule holds after expiry too.
+**Fix, since replaced (604ab0eb).** The query was refused if the other series had data in a gap of over an hour and none around it. Gaps came from hourly summaries.
 
 | Option | Why not |
 |---|---|
@@ -37,13 +37,11 @@ That fix took every gap between two readings of the chosen series for an outage.
 
 A label in the sensor avoids that cost. An unrelated series that happens to send only during an outage is refused too, because its data equals that of a move.
 
-**Left.** A move of up to an hour, or to a series that also sends around the gap, still counts as an outage (`TestKnownIssueBriefMoveOfASensorOmitsThatTime`). The summaries do not show shorter gaps, and jitter would produce many.
-
 **Test.** `TestSensorThatMovesAwayAndBackIsRefused`, from readings and from rollups.
 
 ## What an independent model's test of that rule found
 
-2,544 queries of real data had the same answers as before, except for the first case. None of these is fixed. The rule stays, because a refusal that a label avoids is better than a silent omission.
+2,544 queries of real data had the same answers as before, except for the first case. Moves of up to an hour were omitted too.
 
 | Case | Result |
 |---|---|
@@ -52,4 +50,36 @@ A label in the sensor avoids that cost. An unrelated series that happens to send
 | A move at 23:51 | That day has 1,431 of 1,440 readings. The refused range is the gap's interior, not the whole gap |
 | A concurrent series of the same name | A daily `bin_by` of a year takes 16 ms instead of 3.4, or 34 instead of 6.5 after expiry. `where` beside a string of 1 Hz takes 11 ms instead of 1.9 |
 
-Left to try: count the other series as independent only if it has data while the sensor also sends, over the query's range and a margin, and refuse the exact gap.
+## One rule: concurrency
+
+**Fix.** A gap that the other series fills is refused, whatever its length, unless the two send concurrently somewhere within 8 days of the range and the sensor resumes.
+`searchConcurrency` merges their timestamps and stops at the first reading for which the sensor does not pause. Beside a forecast that is an hour into the range, so no gap is ever listed.
+The margin is read only if the range alone would be refused. Expired timestamps are estimated from each 10-minute rollup's count and longest gap.
+
+| Option | Why not |
+|---|---|
+| A gap is any time in which selected readings have no value | Not built. A sensor that is slower than the selected one has only gaps, so nothing would prove concurrency |
+| Concurrent means that most of the other's readings lie outside the gaps | Not built. It reads both series entirely, and refuses an outage of over half the range |
+| An overlap of an hour beside every gap | Not built. A sensor that drops a reading every hour could not be concurrent. The overlap is at most the gap's length |
+| The same test in both directions | Not built. A move of one reading per hour is a regular series, between whose readings the sensor sends. The reverse test needs intervals shorter than the gaps |
+| The sensor must resume within a day of the range | Built. It refused up to 9 of 159 queries in outages of 30 hours |
+| Open the whole range at once | Built. `where` over a year in memtables took 20 to 28 ms instead of 15 to 20. The first day is now opened separately |
+
+**Result.** All moves above get 400, from readings and from rollups. Of 2,544 queries of La Haute Borne's data with outages, beside eight kinds of independent series, none gets a 400 that 0.6.0 did not give.
+
+**Cost.** Medians of 11 queries of 8 turbines beside a concurrent series, in ms, in three alternating runs on a loaded machine. The middle column is from another three runs.
+
+| Query | 0.6.0 | 604ab0eb's rule | Now |
+|---|---|---|---|
+| `where`, a year, local | 15 to 20 | 37 to 41 | 18 to 19 |
+| `where`, a year, tiered | 11 to 12 | 17 to 22 | 12 to 13 |
+| Daily `bin_by`, a year, tiered | 1.4 to 2.2 | 11 to 13 | 2.0 to 2.7 |
+| The same after expiry | No rows, wrongly | 22 to 26 | 3.4 to 4.5 |
+| `where` beside a string of 1 Hz, 4 days of one turbine | 0.6 to 1.0 | 5.5 to 20 | 1.7 to 2.1 |
+| The same, 10 minutes | 0.5 to 0.9 | 5.3 to 14 | 0.9 to 1.0 |
+
+**What timestamps cannot decide.** A temporary move to a source that also sent in parallel for over an hour, within the range or 8 days of it, has the data of an outage beside a lidar, and is answered as one.
+604ab0eb refused that if the parallel time was over a day from the gap. Requiring concurrency near each gap means listing all gaps, which was that rule's cost.
+Conversely, an independent series that sends only in the sensor's gaps is refused, and so is an outage that lasts 8 days beyond the range or until now.
+
+**Test.** `TestOnlyAConcurrentSeriesLeavesAGapAnOutage`, with ten kinds of move and five of outage.

@@ -2,7 +2,6 @@ package aggregate
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
@@ -12,174 +11,103 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
-// maxSensorDelay is how far a sensor's readings may lag behind those of a concurrent series of its name, in nanoseconds.
+// maxSensorDelay is how far a sensor's readings may lag behind those of a concurrent series of its name,
+// and how long both sources may send during a move, in nanoseconds.
 const maxSensorDelay = int64(time.Hour)
 
-// checkSensorUnmoved refuses the query if a selected reading within times is before the first or after the last data of sensor,
-// and one of alternatives has data there. That series may be the sensor in another source, or something else, such as a forecast.
-// Data within a day of times counts, so that a short range between two readings of sensor is left to checkGaps.
-func (j *Joiner) checkSensorUnmoved(sensor catalog.Selection, alternatives []catalog.Selection, times row.TimeRange) error {
-	if len(alternatives) == 0 {
-		return nil
-	}
-	span, err := j.findDataSpan(sensor, addMargin(j.AddLookback(times), segment.Day))
-	if err != nil {
-		return err
-	}
-	var concurrent []catalog.Selection
-	for _, alternative := range alternatives {
-		uncovered := [2]row.TimeRange{row.AllTime, segment.NoTime}
-		if span.Min <= span.Max {
-			isConcurrent, err := j.hasData(alternative, span)
-			if err != nil {
-				return err
-			}
-			covered := span
-			if isConcurrent {
-				concurrent = append(concurrent, alternative)
-				covered = addMargin(span, maxSensorDelay)
-				covered.Max = AddClamped(covered.Max, int64(j.aggregation.MaxGap))
-			}
-			uncovered = [2]row.TimeRange{segment.Before(covered.Min), segment.After(covered.Max)}
-		}
-		for _, part := range uncovered {
-			isAffected, err := j.hasData(alternative, segment.Intersect(part, j.AddLookback(times)))
-			if isAffected && err == nil {
-				isAffected, err = j.hasData(j.selected, segment.Intersect(part, times))
-			}
-			if err != nil {
-				return err
-			}
-			if isAffected {
-				return j.newAmbiguityError(sensor, alternative)
-			}
-		}
-	}
-	return j.checkGaps(sensor, concurrent, span, times)
-}
+// maxSearchMargin is how far beyond the query's range the data of two series is compared. It includes a reading of a weekly one.
+const maxSearchMargin = 8 * segment.Day
 
-// checkGaps refuses the query if one of alternatives replaces sensor in a gap within span, the range of its data, that affects times.
-func (j *Joiner) checkGaps(sensor catalog.Selection, alternatives []catalog.Selection, span, times row.TimeRange) error {
-	if len(alternatives) == 0 {
-		return nil
-	}
-	searched := segment.Intersect(span, segment.Widen(addMargin(times, maxSensorDelay), segment.TenMinutes))
-	gaps, err := j.listGaps(sensor, searched)
-	if err != nil || len(gaps) == 0 {
-		return err
-	}
-	first, last := &gaps[0], &gaps[len(gaps)-1]
-	if first.Min == searched.Min {
-		earlier, err := j.findDataSpan(sensor, segment.Intersect(span, segment.Before(first.Min)))
-		if err != nil {
-			return err
-		}
-		first.Min = max(earlier.Max, span.Min) + 1
-	}
-	if last.Max == searched.Max {
-		later, err := j.findDataSpan(sensor, segment.Intersect(span, segment.After(last.Max)))
-		if err != nil {
-			return err
-		}
-		last.Max = min(later.Min, span.Max) - 1
-	}
+// searchMargins widen the range in which checkGaps searches for concurrency. Each is tried only if the one before leaves a refusal.
+var searchMargins = [...]int64{0, 3 * maxSensorDelay, maxSearchMargin}
+
+// checkSensorUnmoved refuses the query if one of alternatives has data in a gap of sensor that contains a selected reading within times.
+// That series may be the sensor in another source. It is something else, such as a forecast, if the two are concurrent and sensor resumes.
+func (j *Joiner) checkSensorUnmoved(sensor catalog.Selection, alternatives []catalog.Selection, times row.TimeRange) error {
 	for _, alternative := range alternatives {
-		alternativeGaps, err := j.listGaps(alternative, addMargin(segment.Union(*first, *last), maxSensorDelay+segment.Day))
+		isConcurrent, err := j.checkGaps(sensor, alternative, times)
+		if isConcurrent && err == nil {
+			err = j.checkEnds(sensor, alternative, times)
+		}
 		if err != nil {
 			return err
-		}
-		for _, gap := range gaps {
-			switch isAffected, err := j.hasData(j.selected, segment.Intersect(j.findReplacedRange(gap, alternativeGaps), times)); {
-			case err != nil:
-				return err
-			case isAffected:
-				return j.newAmbiguityError(sensor, alternative)
-			}
 		}
 	}
 	return nil
 }
 
-// findReplacedRange returns the part of the sensor's gap in which the series with alternativeGaps may replace it, or an empty range.
-// That series must have data in gap and, beyond an overlap of maxSensorDelay, none around it. Otherwise it is independent, as a forecast is.
-func (j *Joiner) findReplacedRange(gap row.TimeRange, alternativeGaps segment.TimeSet) row.TimeRange {
-	interior := addMargin(gap, -segment.TenMinutes) // Without the rollups that contain the sensor's readings.
-	longestInterval := maxSensorDelay
-	for _, other := range alternativeGaps.SkipTo(gap.Min) {
-		if other.Min > gap.Max {
-			break
-		}
-		longestInterval = max(longestInterval, measureLength(segment.Intersect(other, gap)))
-	}
-	margin := 2 * min(longestInterval, segment.Day/2)
-	replaced := interior
-	if longestInterval > measureLength(gap)/4 { // The series' period is unknown. Both may be sent on change, so that max_gap spans gap rightly.
-		margin, replaced.Min = segment.Day, AddClamped(interior.Min, int64(j.aggregation.MaxGap))
-	}
-	overlap := addMargin(gap, maxSensorDelay)
-	outer := addMargin(overlap, margin)
-	if alternativeGaps.Covers(interior) ||
-		!alternativeGaps.Covers(segment.Intersect(outer, segment.Before(overlap.Min))) ||
-		!alternativeGaps.Covers(segment.Intersect(outer, segment.After(overlap.Max))) {
-		return segment.NoTime
-	}
-	return replaced
-}
-
-// listGaps returns the parts of times without data of series that are longer than maxSensorDelay.
-// Hourly summaries show the gaps between its numbers. Only those are read, for strings.
-func (j *Joiner) listGaps(series catalog.Selection, times row.TimeRange) (gaps segment.TimeSet, err error) {
-	if times.Min > times.Max {
-		return nil, nil
-	}
-	var numericGaps segment.TimeSet
-	rest := times
-	err = j.reader.Summarize(series, segment.Widen(times, segment.TenMinutes), maxSensorDelay, func(_ row.FieldIndex, _ int64, summary *rollup.Summary) error {
-		numericGaps = appendGap(numericGaps, segment.Intersect(rest, segment.Before(summary.FirstTimestamp)))
-		rest = segment.Intersect(rest, segment.After(summary.LastTimestamp))
-		return j.meter.ChargeWork(1)
-	})
-	numericGaps = appendGap(numericGaps, rest)
-	for len(numericGaps) > 0 && err == nil {
-		gapCount := 1 // Gaps within a day of each other share one read.
-		for gapCount < len(numericGaps) && numericGaps[gapCount].Min <= AddClamped(numericGaps[gapCount-1].Max, segment.Day) {
-			gapCount++
-		}
-		pending := numericGaps[:gapCount]
-		err = readChunks(j.reader, series, segment.Union(pending[0], pending[gapCount-1]), func(timestamps []int64, _ *codec.Column) error {
-			for _, timestamp := range timestamps {
-				for ; pending[0].Max < timestamp; pending = pending[1:] {
-					gaps = appendGap(gaps, pending[0])
-				}
-				if pending[0].Min <= timestamp {
-					gaps = appendGap(gaps, segment.Intersect(pending[0], segment.Before(timestamp)))
-					pending[0] = segment.Intersect(pending[0], segment.After(timestamp))
+// checkGaps refuses the query if alternative fills a gap of sensor that affects times, unless the two are concurrent. Its search ends
+// at the first proof of concurrency, so it reads little of a series that always sends.
+func (j *Joiner) checkGaps(sensor, alternative catalog.Selection, times row.TimeRange) (isConcurrent bool, err error) {
+	for _, margin := range searchMargins {
+		var refusal error
+		var gapCount, gapLengthSum float64
+		search := concurrencySearch{times: addMargin(j.AddLookback(times), margin), isWidest: margin == maxSearchMargin}
+		forward := search
+		forward.maxGap = uint64(j.aggregation.MaxGap)
+		forward.visitFilledGap = func(gap row.TimeRange) (err error) {
+			gapCount, gapLengthSum = gapCount+1, gapLengthSum+float64(measureInterval(gap.Min, gap.Max))
+			if refusal == nil {
+				if err = j.checkUnaffected(sensor, alternative, gap, times); errors.Is(err, ErrInvalid) {
+					refusal, err = err, nil
 				}
 			}
-			return j.meter.ChargeWork(len(timestamps))
-		})
-		for _, gap := range pending {
-			gaps = appendGap(gaps, gap)
+			return err
 		}
-		numericGaps = numericGaps[gapCount:]
+		if isConcurrent, err = j.searchConcurrency(forward, sensor, alternative); isConcurrent || refusal == nil || err != nil {
+			return isConcurrent, err
+		}
+		// A sensor that sends in bursts has only gaps, but alternative may send throughout.
+		search.maxInterval = gapLengthSum / gapCount
+		if isConcurrent, err = j.searchConcurrency(search, alternative, sensor); isConcurrent || err != nil {
+			return isConcurrent, err
+		}
+		if search.isWidest {
+			return false, refusal
+		}
 	}
-	return gaps, err
+	return false, nil
 }
 
-// appendGap appends gap if it is longer than maxSensorDelay.
-func appendGap(gaps segment.TimeSet, gap row.TimeRange) segment.TimeSet {
-	if measureLength(gap) < maxSensorDelay {
-		return gaps
+// checkEnds refuses the query if alternative has data for times before the first or after the last data that sensor has within maxSearchMargin of times.
+// Two sources can both send for any time before a sensor moves permanently.
+func (j *Joiner) checkEnds(sensor, alternative catalog.Selection, times row.TimeRange) error {
+	span, err := j.findDataSpan(sensor, j.AddLookback(times))
+	if err != nil {
+		return err
 	}
-	return append(gaps, gap)
+	if err := j.checkOutsideSpan(sensor, alternative, span, times); !errors.Is(err, ErrInvalid) {
+		return err
+	}
+	span, err = j.findDataSpan(sensor, addMargin(j.AddLookback(times), maxSearchMargin))
+	if err != nil {
+		return err
+	}
+	return j.checkOutsideSpan(sensor, alternative, span, times)
 }
 
-// measureLength returns times.Max - times.Min, clamped, or 0 if times is empty.
-func measureLength(times row.TimeRange) int64 {
-	if times.Min > times.Max {
-		return 0
+// checkOutsideSpan is checkUnaffected for the time before and after span, the range of the data of sensor, beyond the delay that it may have.
+func (j *Joiner) checkOutsideSpan(sensor, alternative catalog.Selection, span, times row.TimeRange) error {
+	if span.Min > span.Max {
+		return j.checkUnaffected(sensor, alternative, row.AllTime, times)
 	}
-	return int64(min(uint64(times.Max-times.Min), math.MaxInt64))
+	span = addMargin(span, maxSensorDelay)
+	if err := j.checkUnaffected(sensor, alternative, segment.Before(span.Min), times); err != nil {
+		return err
+	}
+	return j.checkUnaffected(sensor, alternative, segment.After(AddClamped(span.Max, int64(j.aggregation.MaxGap))), times)
+}
+
+// checkUnaffected refuses the query if gap, in which sensor has no data, contains a selected reading within times and data of alternative.
+func (j *Joiner) checkUnaffected(sensor, alternative catalog.Selection, gap, times row.TimeRange) error {
+	isAffected, err := j.hasData(j.selected, segment.Intersect(gap, times))
+	if isAffected && err == nil {
+		isAffected, err = j.hasData(alternative, segment.Intersect(gap, j.AddLookback(times)))
+	}
+	if isAffected && err == nil {
+		return j.newAmbiguityError(sensor, alternative)
+	}
+	return err
 }
 
 func addMargin(times row.TimeRange, margin int64) row.TimeRange {
@@ -194,7 +122,7 @@ func (j *Joiner) findDataSpan(series catalog.Selection, times row.TimeRange) (ro
 		return nil
 	})
 	if err == nil {
-		err = readChunks(j.reader, series, times, func(timestamps []int64, _ *codec.Column) error {
+		err = readLeadingChunks(j.reader, series, times, func(timestamps []int64, _ *codec.Column) error {
 			span.Min = timestamps[0]
 			return errReadingFound
 		})

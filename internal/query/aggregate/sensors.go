@@ -204,10 +204,15 @@ func (j *Joiner) hasReading(selection catalog.Selection, times row.TimeRange) (i
 func (j *Joiner) hasData(selection catalog.Selection, times row.TimeRange) (bool, error) {
 	isFound, err := j.hasReading(selection, times)
 	if expired := j.snapshot.FindFloors(selection).ClipArchived(times); err == nil && !isFound && expired.Min <= expired.Max {
-		err = j.reader.Summarize(selection, segment.Widen(expired, segment.TenMinutes), 0, func(row.FieldIndex, int64, *rollup.Summary) error {
-			isFound = true
-			return nil
+		err = j.reader.Summarize(selection, segment.Widen(expired, segment.TenMinutes), segment.TenMinutes, func(_ row.FieldIndex, _ int64, summary *rollup.Summary) error {
+			if summary.FirstTimestamp > times.Max || summary.LastTimestamp < times.Min {
+				return nil
+			}
+			return errReadingFound
 		})
+		if errors.Is(err, errReadingFound) {
+			return true, nil
+		}
 	}
 	return isFound, err
 }
