@@ -14,7 +14,7 @@ An epoch has 16 bits and must ascend, so after a rollback of every node it repea
 **Found on the way.** With a repeated epoch, a resend searched the log after a commit index of the lost history, and a batch was applied twice (simulation seed 86). Indexes now carry over only between nearby terms.
 Reserving the epoch woke the controller, so the shard regrew within 0.1 s and the reproduction missed its precondition. An update of a record needs no reconciliation, and no longer starts one.
 
-**Cost.** Data shards cannot be recovered while the metadata group is down; the command recovers that first. A cluster has over 500 such commands.
+**Cost.** Data shards cannot be recovered while the metadata group is down; the command recovers that first. A cluster has over 500 such commands, or [about 100](second-forced-recovery-omits-added-shards.md) that include the metadata group.
 
 **Tests.** `TestNewEpochExceedsEveryKnownOne`, `TestSoleLeaderOfAnEarlierEpochCanBeDropped`, `TestLaterWritesSurviveTheLossOfAGroup`, `TestEmptiedShardWaitsForForcedRecoveryTwice`.
 

@@ -23,3 +23,16 @@ An emptied learner still counts, because its node records the loss when it creat
 **Cost.** The lost disks of one of two voters and of their learner need a forced recovery even if no promotion had begun, since the other voter cannot show that. Only a recovering replica runs the checks.
 
 **Tests.** `TestLossOfTheMajorityAfterAPromotionWaitsForTheOperator`, `TestNewLearnerIsNoSecondLostDisk`, `TestOneLostDiskBesideALearnerIsRebuilt`.
+
+## Open: the learner returns on a copy from before its first entry
+
+If C starts on such a copy without its witness, and A on an empty disk, B is elected without the writes of A and C. `TestKnownIssueEmptyDiskBesideAnOldDiskOfALearnerLosesEntries` shows that.
+It also asserts that all three disks equal those of a harmless history: no message has reached C, C reboots, and only A loses its disk. So no rule of the recovery can tell the two apart.
+
+| Option | Why not |
+|---|---|
+| A recovering learner in term 0 counts as lost | The harmless history, with one lost disk, then needs a forced recovery. `TestNewLearnerIsNoSecondLostDisk` requires the opposite |
+| The promotion commits only once B has it too (reasoning) | A new commit rule. A shard would then stay unavailable beside a dead B, although A and C are a majority |
+| The learner syncs a term before it is added (reasoning) | The copy is then in that term, and looks as harmless as before |
+
+None of them covers a copy that is one entry newer. That is the [general limit](undetectable-old-disks.md) of an empty disk beside an old one without its witness, which three settled voters have too.

@@ -17,9 +17,11 @@ import (
 
 	goclient "github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/api/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/clusterstatus"
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
+	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -235,12 +237,8 @@ func TestAddedShardsSurviveAForcedRecovery(t *testing.T) {
 	requireSeriesOnShards(t, cluster, 2, 6)
 }
 
-// TestLostFounderDelaysOnlyTheAddedShards keeps two founders apart, so that the first election waits, and then loses one of them.
-func TestLostFounderDelaysOnlyTheAddedShards(t *testing.T) {
-	runInParallel(t)
-	cluster := harness.Start(t, harness.Options{Shards: 2, Proxies: true, Flags: []string{"--group-size", "1"}})
-	writeUntilAcknowledged(cluster, cluster.Nodes[0], "old", formatFarmLines("north", 0, 4, 1))
-	var controller, lost *harness.Node
+// addPendingShards adds two shards to the two of cluster. It keeps lost apart from another founder, so that their first election waits.
+func addPendingShards(t *testing.T, cluster *harness.Cluster) (controller, lost *harness.Node) {
 	cluster.WaitUntil("the addition is accepted", func() error {
 		leader := readJSON[clusterstatus.Status](t, cluster.Nodes[0], "/api/v1/cluster").Metadata.Leader
 		if leader == "" {
@@ -254,6 +252,15 @@ func TestLostFounderDelaysOnlyTheAddedShards(t *testing.T) {
 		_, err := controller.Run("shard", "add", "2", "--from", "2", "--no-wait")
 		return err
 	})
+	return controller, lost
+}
+
+// TestLostFounderDelaysOnlyTheAddedShards loses a founder before the first election.
+func TestLostFounderDelaysOnlyTheAddedShards(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 2, Proxies: true, Flags: []string{"--group-size", "1"}})
+	writeUntilAcknowledged(cluster, cluster.Nodes[0], "old", formatFarmLines("north", 0, 4, 1))
+	controller, lost := addPendingShards(t, cluster)
 	lost.Kill()
 	cluster.WaitUntilReady()
 	writeUntilAcknowledged(cluster, controller, "meanwhile", formatFarmLines("north", 4, 8, 1))
@@ -266,6 +273,55 @@ func TestLostFounderDelaysOnlyTheAddedShards(t *testing.T) {
 	runUntilSuccess(cluster, controller, "shard", "add", "2", "--from", "2")
 	writeUntilAcknowledged(cluster, controller, "new", formatFarmLines("north", 8, 12, 1))
 	requireSeriesOnShards(t, cluster, 2, 4)
+}
+
+// TestSecondForcedRecoveryOutranksTheStartOfAddedShards starts added shards without one founder, which then has the only disk.
+func TestSecondForcedRecoveryOutranksTheStartOfAddedShards(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 2, Proxies: true, Flags: []string{"--group-size", "1"}})
+	writeUntilAcknowledged(cluster, cluster.Nodes[0], "old", formatFarmLines("north", 0, 4, 1))
+	cluster.WaitUntilCaughtUp()
+	controller, absent := addPendingShards(t, cluster)
+	cluster.WaitUntil("the absent founder has saved the addition", func() error {
+		const mapOffset = 8 // After the checksum and the node ID.
+		encoded, err := os.ReadFile(filepath.Join(absent.DataDirectory, "cluster-map"))
+		if err != nil {
+			return err
+		}
+		stored, err := clustermap.Decode(encoded[mapOffset:])
+		if err == nil && stored.PendingShardCount != 2 {
+			err = fmt.Errorf("its map has %d pending shards, expected 2", stored.PendingShardCount)
+		}
+		return err
+	})
+	absent.Kill()
+	cluster.Heal()
+	forceRecoveryUntil(t, cluster, controller, func(status clusterstatus.Status) bool { return status.CountLeaders() == 4 })
+	runUntilSuccess(cluster, controller, "shard", "add", "2", "--from", "2")
+	writeUntilAcknowledged(cluster, controller, "lost", formatFarmLines("north", 4, 8, 1))
+	lostTerm := readJSON[clusterstatus.Status](t, controller, "/api/v1/cluster").Shards[2].Term
+	originalDisk := controller.LeaveHost()
+	for _, node := range cluster.Others(absent) {
+		node.WipeDisk()
+	}
+	cluster.StartStoppedNodes()
+	cluster.WaitUntil("the founder answers", func() error {
+		_, err := absent.Get("/api/v1/cluster")
+		return err
+	})
+	forceRecoveryUntil(t, cluster, absent, func(status clusterstatus.Status) bool { return status.CountLeaders() == 4 })
+	for _, shard := range readJSON[clusterstatus.Status](t, absent, "/api/v1/cluster").Shards[2:] {
+		if actual, lostEpoch := consensus.EpochOf(shard.Term), consensus.EpochOf(lostTerm); lostEpoch == 0 || actual <= lostEpoch {
+			t.Fatalf("shard %d is in epoch %d, expected one above the lost epoch %d", shard.ID, actual, lostEpoch)
+		}
+	}
+	writeUntilAcknowledged(cluster, absent, "new", formatFarmLines("north", 0, 8, 2))
+	controller.RestoreDisk(originalDisk)
+	controller.Start()
+	cluster.WaitUntilCaughtUp()
+	for _, node := range cluster.Nodes {
+		requireValues(t, cluster, node, `{_measurement="scada"}`, 8, 2)
+	}
 }
 
 // TestRolledBackMapAdoptsTheAddedShards recovers the metadata group from an old disk, while no other node has saved a newer map.

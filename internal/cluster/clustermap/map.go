@@ -106,6 +106,13 @@ func (m *Map) ListPendingShards() (shards []topology.ShardID) {
 	return shards
 }
 
+// MayHaveLostStart reports whether group is an added shard whose entry dates from before epoch of the metadata group.
+// The forced recovery that begins epoch may have lost the map versions in which the shard was started.
+func (m *Map) MayHaveLostStart(group *Group, epoch uint32) bool {
+	isAdded := group.Shard != topology.MetadataShard && int(group.Shard) >= m.ShardCount-m.AddedShardCount
+	return isAdded && group.Version < uint64(epoch)<<EpochVersionShift
+}
+
 // AddPendingShard appends a data shard with the members of group.
 func (m *Map) AddPendingShard(group Group) {
 	group.Shard, group.Version = topology.ShardID(m.ShardCount), m.Version

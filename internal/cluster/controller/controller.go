@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/controller/rules"
 	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
+	"github.com/juniper-grid/sensorlog/internal/cluster/recovery"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
@@ -53,6 +54,9 @@ func (c *controller) run(ctx context.Context) error {
 		// The cached map only advances, so it is at least the one that next continues.
 		if err := checkMapOrigin(r.cache.Map(), storedVersion, status.Membership.Voters, consensus.EpochOf(c.term)); err != nil {
 			return err
+		}
+		if next.Epoch() < consensus.EpochOf(c.term) {
+			recovery.SkipLostEpochs(next)
 		}
 		next.BeginTimeline(consensus.EpochOf(c.term), time.Now())
 		return nil

@@ -44,7 +44,7 @@ func (s *Syncer) ReadPlacement(ctx context.Context, isForMetadata bool) (replica
 			return consensus.Placement{}
 		}
 		replicas := slices.DeleteFunc(slices.Clone(group.Members()), func(id topology.ReplicaID) bool { return id == group.Move.Remove })
-		return consensus.Placement{Replicas: replicas, Epoch: group.Epoch}
+		return consensus.Placement{Replicas: replicas, Epoch: group.Epoch, MayHaveLostStart: current.MayHaveLostStart(group, current.Epoch())}
 	}, nil
 }
 

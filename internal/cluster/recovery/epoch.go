@@ -20,6 +20,8 @@ const (
 	epochRecordKey = "shard_epoch"
 	// epochStepDivisor limits the random step between two reserved epochs to that fraction of the unused ones.
 	epochStepDivisor = 64
+	// lostReservationCount is the number of reservations, each with the greatest step, that SkipLostEpochs covers.
+	lostReservationCount = 4
 )
 
 var reserveProcedure = rpc.Procedure[uint32, struct{}]{Path: "/cluster/v1/reserve"}
@@ -56,13 +58,43 @@ func (c *Coordinator) handleReserve(_ context.Context, epoch uint32) (struct{}, 
 // drawEpoch returns an epoch above the reserved one and newestEpoch. The step is random,
 // so that a cluster whose nodes were all rolled back is unlikely to reach an epoch that a client has seen.
 func drawEpoch(reservedRecord string, newestEpoch uint32) (uint32, error) {
+	reserved, err := parseReservedEpoch(reservedRecord)
+	if err != nil {
+		return 0, err
+	}
+	used := max(reserved, newestEpoch)
+	if used >= consensus.MaxEpoch {
+		return 0, rpc.Refusef("the cluster has reached shard epoch %d, the limit for forced recoveries; restore a backup into a new cluster", used)
+	}
+	return used + 1 + rand.Uint32N(computeMaxEpochStep(used)), nil
+}
+
+func parseReservedEpoch(reservedRecord string) (uint32, error) {
 	reserved, err := strconv.ParseUint(cmp.Or(reservedRecord, "0"), 10, 32)
 	if err != nil {
 		return 0, fmt.Errorf("record %q: %w", epochRecordKey, err)
 	}
-	used := max(uint32(reserved), newestEpoch)
-	if used >= consensus.MaxEpoch {
-		return 0, rpc.Refusef("the cluster has reached shard epoch %d, the limit for forced recoveries; restore a backup into a new cluster", used)
+	return uint32(reserved), nil
+}
+
+// computeMaxEpochStep returns the greatest step of a reservation after usedEpoch, which must be below consensus.MaxEpoch.
+func computeMaxEpochStep(usedEpoch uint32) uint32 {
+	return 1 + (consensus.MaxEpoch-usedEpoch-1)/epochStepDivisor
+}
+
+// SkipLostEpochs raises the reserved shard epoch in next, the first map after a forced recovery of the metadata group.
+// The lost versions may have reserved epochs that no reachable node knows, and a disk with one of those must not outrank a later recovery.
+func SkipLostEpochs(next *clustermap.Map) {
+	reserved, err := parseReservedEpoch(next.Records[epochRecordKey])
+	if err != nil { // drawEpoch reports it.
+		return
 	}
-	return used + 1 + rand.Uint32N(1+(consensus.MaxEpoch-used-1)/epochStepDivisor), nil
+	reserved = max(reserved, findNewestEpochs(&observation.Snapshot{Map: next}).Data)
+	for count := 0; count < lostReservationCount && reserved < consensus.MaxEpoch-1; count++ {
+		reserved += computeMaxEpochStep(reserved)
+	}
+	if next.Records == nil {
+		next.Records = map[string]string{}
+	}
+	next.Records[epochRecordKey] = strconv.FormatUint(uint64(reserved), 10)
 }

@@ -5,10 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
-	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
-	"github.com/juniper-grid/sensorlog/internal/cluster/placement/placementtest"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
@@ -24,31 +20,4 @@ func TestKnownIssueForcedRecoveryOmitsAShardBesideARunningNodeWithAFullDisk(t *t
 		t.Fatal(err)
 	}
 	knownissue.ExpectFailure(t, checkListed("no space left on device"))
-}
-
-// A forced recovery has started shard 1 on n1 and n2, which are now empty. It is still pending in the map of n3, which was down.
-func TestKnownIssueSecondForcedRecoveryOmitsAddedShards(t *testing.T) {
-	clusterMap := placementtest.NewMap(3, 1, 1, 1)
-	clusterMap.AddPendingShard(clustermap.Group{Replicas: clusterMap.Groups[0].Replicas})
-	polling := observation.Recovering | observation.Polling
-	reports := map[topology.NodeID]*observation.NodeReport{}
-	for node := topology.NodeID(1); node <= 3; node++ {
-		id := topology.NewReplicaID(node, 0)
-		metadata := observation.ReplicaReport{Shard: topology.MetadataShard, ID: id, Conditions: polling | observation.LostData | observation.MajorityLost}
-		if node == 3 {
-			metadata = observation.ReplicaReport{Shard: topology.MetadataShard, ID: id, LastTerm: 1, LastIndex: 9}
-		}
-		reports[node] = &observation.NodeReport{Replicas: []observation.ReplicaReport{{Shard: 1, ID: id, Conditions: polling}, metadata}}
-	}
-	plan := planForcedRecovery(observation.NewSnapshot(clusterMap, reports))
-	checkListed := func(shard topology.ShardID) error {
-		if !slices.ContainsFunc(plan, func(recovery ForcedRecovery) bool { return recovery.group.Shard == shard }) {
-			return fmt.Errorf("the plan is %+v, expected it to list shard %s", plan, clustermap.FormatShard(shard))
-		}
-		return nil
-	}
-	if err := checkListed(topology.MetadataShard); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.ExpectFailure(t, checkListed(1))
 }

@@ -82,18 +82,28 @@ func (r ForcedRecoveryResult) IsComplete() bool {
 }
 
 // planForcedRecovery selects the groups without a leader or a healthy majority
-// that have a member that is absent or has lost data, and those that an absent member and a disk error block.
+// that have a member that is absent or has lost data, those that an absent member and a disk error block,
+// and the added shards whose start a forced recovery of the metadata group may lose or have lost.
 func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 	m := observed.Map
 	recoveries := []ForcedRecovery{}
-	for index := range m.Groups {
+	metadataEpoch := m.Epoch()
+	for index := range slices.Backward(m.Groups) { // The metadata group is the last one.
 		group := &m.Groups[index]
+		// These replicas report a lost majority only once they can read the map of metadataEpoch.
+		mayHaveLostStart := m.MayHaveLostStart(group, metadataEpoch) && isInTermZero(observed, group)
 		hasLeader, isBlocked := observed.FindLeader(group.Shard) != nil, observed.IsBlockedByDiskError(group)
-		if hasLeader && !isBlocked || awaitsOnlyMetadataGroup(observed, group) {
+		if hasLeader && !isBlocked || !mayHaveLostStart && awaitsOnlyMetadataGroup(observed, group) {
 			continue
 		}
 		recovery := ForcedRecovery{Shard: clustermap.FormatShard(group.Shard), group: group, hasLeader: hasLeader, reportedMembers: observed.ListReportedMembers(group)}
 		newest := findNewestReplica(observed, group, func(*observation.ReplicaReport) bool { return true })
+		if mayHaveLostStart {
+			// An emptied node may have survived the lost recovery under the same replica ID, and its original disk could then not be replaced.
+			newest = cmp.Or(findNewestReplica(observed, group, func(report *observation.ReplicaReport) bool {
+				return slices.ContainsFunc(observed.Reports[report.ID.Node()].Replicas, func(other observation.ReplicaReport) bool { return other.LastIndex > 0 })
+			}), newest)
+		}
 		kept := chooseSurvivor(observed, group, newest)
 		missingIndex := slices.IndexFunc(group.Members(), func(id topology.ReplicaID) bool {
 			return observed.IsMissing(group.Shard, id) && !observed.HasDiskFailure(id.Node())
@@ -133,7 +143,7 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 			})
 		// The log of a single node may name former voters, and its poll then never finds the loss.
 		isSingleNodeLost := len(m.Nodes) == 1 && newest != nil && newest.LastIndex > 0 && newest.Has(observation.LostData)
-		isMajorityLost = isMajorityLost || isSingleNodeLost || needsRolledBackVoter(observed, group, newest)
+		isMajorityLost = isMajorityLost || isSingleNodeLost || mayHaveLostStart || needsRolledBackVoter(observed, group, newest)
 		isRolledBack := isRolledBack(observed, group, newest)
 		if !isRolledBack && !isBlocked && (len(recovery.LostNodes) == 0 && !isMajorityLost || hasHealthyMajority(observed, group, newest)) {
 			continue
@@ -150,9 +160,18 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 		if recovery.survivor != 0 {
 			recordDiscardedLog(observed, &recovery, keptLogEnd)
 		}
+		if group.Shard == topology.MetadataShard && recovery.survivor != 0 {
+			metadataEpoch++
+		}
 		recoveries = append(recoveries, recovery)
 	}
+	slices.Reverse(recoveries)
 	return recoveries
+}
+
+// isInTermZero reports whether no reported member of group has taken part in an election.
+func isInTermZero(observed *observation.Snapshot, group *clustermap.Group) bool {
+	return findNewestReplica(observed, group, func(report *observation.ReplicaReport) bool { return report.Term > 0 }) == nil
 }
 
 // preferFormerReplica lets an orphan replace kept, which may be nil, if its log is newer, or as new and its rank is higher.

@@ -178,6 +178,37 @@ func TestIntactFounderNoticesTwoEmptyDisksAfterOnlyItsVote(t *testing.T) {
 	}
 }
 
+// A forced recovery has started the group without C, and the cluster map has lost that with the disks of A and B.
+func TestFoundersWaitForTheOperatorIfTheirStartMayBeLost(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		c := newFoundingCluster(t)
+		c.nodes[A].ForceRecovery(0)
+		c.commit(A)
+		c.wipe(A)
+		c.wipe(B)
+		if isRebooted {
+			c.reboot(C)
+		}
+		c.placement = Placement{Replicas: []topology.ReplicaID{A, B, C}, MayHaveLostStart: true}
+		c.forgetHistory()
+		c.tick(10*electionTicks, A, B, C)
+		if n := c.nodes[B]; n.Term() != 0 || !n.IsMajorityLost() {
+			t.Fatalf("replica %v is in term %d (majority lost: %t), expected it to wait in term 0", B, n.Term(), n.IsMajorityLost())
+		}
+		c.nodes[C].ForceRecovery(NewEpochTerm(2, 0))
+		c.requireProgress(C)
+	}
+}
+
+func TestGroupWithALogRecoversAlthoughItsStartMayBeLost(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, B, C)
+	c.placement = Placement{Replicas: []topology.ReplicaID{A, B, C}, MayHaveLostStart: true}
+	c.wipe(A)
+	c.reboot(B, C)
+	c.requireProgress(A, B, C)
+}
+
 func TestKnownIssueNewGroupWaitsForADeadFounder(t *testing.T) {
 	c := newFoundingCluster(t)
 	c.tick(10*electionTicks, A, B)

@@ -12,6 +12,9 @@ type Placement struct {
 	Replicas []topology.ReplicaID
 	// Epoch is the shard epoch of Replicas.
 	Epoch uint32
+	// MayHaveLostStart means that the map may have lost the record of a forced recovery that started the group.
+	// Such a start needs only one founder, so the others prove nothing by being in term 0.
+	MayHaveLostStart bool
 }
 
 // placementState is what a recovery has learned from the Placement. Each value includes the one before it.
@@ -58,6 +61,7 @@ func (r *Replica) ConfirmPlacement(request PlacementRequest, placement Placement
 		return
 	}
 	state.placed = placement.Replicas
+	state.mayHaveLostStart = placement.MayHaveLostStart
 	state.placement = max(state.placement, placementRead)
 	switch {
 	case !r.awaitsPlacement():

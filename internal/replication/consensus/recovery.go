@@ -40,6 +40,8 @@ type recovery struct {
 	// placed are the replicas of the latest Placement.
 	placed    []topology.ReplicaID
 	placement placementState
+	// mayHaveLostStart is that of the latest Placement.
+	mayHaveLostStart bool
 	// isFounding means that the replica has never run before this recovery, on any disk; see MarkFounding.
 	isFounding bool
 	vouch      vouchState
@@ -426,6 +428,9 @@ func (r *Replica) IsMajorityLost() bool {
 	membership := r.reportedMembership()
 	own := report{from: r.id, term: r.hard.Term, last: r.log.last(), latest: r.Membership(), hasLostData: r.hard.DataLoss != LossUnproven}
 	reports := append(slices.Clip(r.recovery.reports), own)
+	if r.recovery.mayHaveLostStart && !slices.ContainsFunc(reports, func(other report) bool { return other.term > 0 }) {
+		return len(membership.Voters) > 0 && len(r.listUnreportedMembers()) == 0
+	}
 	isBeforeFirstTerm := !slices.ContainsFunc(reports, func(other report) bool { return other.term > r.config.RestoredTerm })
 	// Before the first election, term 0 is no evidence.
 	hasLog := slices.ContainsFunc(reports, func(other report) bool { return other.last.Index > 0 })
