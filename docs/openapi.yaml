@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: sensorlog
-  version: "1"
+  version: "0.7.0"
   description: |
     The HTTP API of a node. Any node serves any request. `x-roles` lists the roles that may call an operation
     once the cluster requires tokens; `admin` may call all. A POST that is not a write also takes its

@@ -18,7 +18,7 @@ mkdir dist
 
 # build_binary ARCHITECTURE PATH
 build_binary() {
-	CGO_ENABLED=0 GOOS=linux GOARCH=$1 go build -trimpath -ldflags "-s -w -X main.releaseVersion=$version -X main.releaseCommit=$commit" -o "$2" ./cmd/sensorlog
+	CGO_ENABLED=0 GOOS=linux GOARCH=$1 go build -trimpath -ldflags "-s -w -X main.releaseCommit=$commit" -o "$2" ./cmd/sensorlog
 }
 
 # copy_documentation DIRECTORY

@@ -7,8 +7,11 @@ import (
 	"runtime/debug"
 )
 
-// releaseVersion and releaseCommit are set by packaging/build.sh. Other builds report what the go command recorded.
-var releaseVersion, releaseCommit string
+// releaseVersion is the newest version in CHANGELOG.md.
+const releaseVersion = "0.7.0"
+
+// releaseCommit is set by packaging/build.sh. Other builds report what the go command recorded.
+var releaseCommit string
 
 func formatVersion() string {
 	var moduleVersion, moduleCommit string
@@ -21,6 +24,9 @@ func formatVersion() string {
 			}
 		}
 	}
-	return fmt.Sprintf("sensorlog %s (commit %.12s, %s, %s/%s)", cmp.Or(releaseVersion, moduleVersion, "unknown"),
-		cmp.Or(releaseCommit, moduleCommit, "unknown"), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	source := "module " + cmp.Or(moduleVersion, "unknown")
+	if commit := cmp.Or(releaseCommit, moduleCommit); commit != "" {
+		source = fmt.Sprintf("commit %.12s", commit)
+	}
+	return fmt.Sprintf("sensorlog %s (%s, %s, %s/%s)", releaseVersion, source, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
