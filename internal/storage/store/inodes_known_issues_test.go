@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -46,9 +47,9 @@ func TestKnownIssueDeletionFreesNothingWithEightInodesLeft(t *testing.T) {
 		oldBytes := disk.UsedBytes()
 		disk.maxFileCount = len(disk.ListFiles("/")) + freeInodeCount
 		s.deleteSeries(t, "power", row.AllTime)
-		flushError, mergeError := s.flushAll(), s.mergeAll()
+		jobError := errors.Join(s.flushAll(), s.mergeAll())
 		if actual := disk.UsedBytes(); actual > oldBytes/2 {
-			return fmt.Errorf("with %d free inodes, %d of %d bytes remain, expected at most half; flush: %v; merge: %v", freeInodeCount, actual, oldBytes, flushError, mergeError)
+			return fmt.Errorf("with %d free inodes, %d of %d bytes remain, expected at most half: %w", freeInodeCount, actual, oldBytes, jobError)
 		}
 		return nil
 	}

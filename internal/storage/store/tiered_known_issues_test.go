@@ -100,7 +100,7 @@ func TestKnownIssueUnreadableObjectHoldsBatchesOfANewSelector(t *testing.T) {
 		}
 		rows := row.AppendNamedRow(nil, makeSourceKey("t0"), 6*segment.Day, row.NamedField{Name: "power", Value: row.IntValue(1)})
 		if f.AwaitsKeepExamination() && f.HasRowsUnderExamination(rows) {
-			return fmt.Errorf("with objectError = %v, a row below the floor awaits the examination, expected a decision", objectError)
+			return fmt.Errorf("a row below the floor awaits the examination, expected a decision despite objectError: %w", objectError)
 		}
 		return nil
 	}
