@@ -74,9 +74,10 @@ func generateTieredArchives(t *testing.T) {
 		writeLines(t, node.URL, "", written.buildRows(t, turbine, firstExpiredSecond, rowsPerBatch)+written.buildRows(t, turbine, firstSecond, 2))
 	}
 	writeLines(t, node.URL, "", written.buildGroupedRows(firstExpiredSecond, 86_400, 240)+written.buildGroupedRows(firstSecond, 3600, 20))
+	writeLines(t, node.URL, "", written.buildRows(t, "intact", firstSecond, 2)) // It loses nothing, so its examination leaves a tombstone.
 	runCommand(t, node, "retention", "set", "--keep", `{turbine="kept"}`, "--keep", `{turbine="removed"}`, "--confirm")
 	expireReadings(t, cluster)
-	runCommand(t, node, "retention", "set", "--keep", `{turbine="kept"}`, "--keep", `{turbine="late"}`, "--confirm")
+	runCommand(t, node, "retention", "set", "--keep", `{turbine="kept"}`, "--keep", `{turbine=~"late|intact"}`, "--confirm")
 	expected.ExpiredCounts = map[string]int{}
 	maps.DeleteFunc(written.values, func(key readingKey, value any) bool {
 		isExpired := key.turbine != "kept" && key.second < floorSecond
