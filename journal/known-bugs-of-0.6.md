@@ -21,13 +21,13 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | A cluster that is rolled back past the grace period names deleted objects | Partly fixed | Unchanged series are read from the replacements: `TestRolledBackDiskRebuildsAnUnchangedObject`. Changed ones still fail, since [their values exist nowhere](bugs/old-disks-and-replaced-objects.md); asserted by `TestRolledBackDiskDoesNotReadWritesOfAnotherHistory` |
 | A retry gets 204 for an expired line that no attempt stored | Fixed | `TestRetryClaimsOnlyWhatTheRecordsOfItsBatchShow` |
 | A line that is cut inside a string absorbs the next lines | Partly fixed | `TestWholeLinesBetweenTwoCutLinesAreListed`. The rest is [a valid line byte for byte](bugs/unclosed-string-swallows-lines.md#two-cut-lines-with-status-204); asserted by `TestLinesBeforeAClosingQuoteAreStringContent` |
-| Final rollups stay quarantined after a forced recovery, and their peers are lost | Partly fixed | `TestForcedRecoveryRestoresQuarantinedRollups`. The rest has no test; asserted by `TestDroppedRollupsAreNotRestoredOnceTheLogHasPassedThem` |
+| Final rollups stay quarantined after a forced recovery, and their peers are lost | Partly fixed | `TestForcedRecoveryRestoresQuarantinedRollups`. For the rest, `TestKnownIssueQuarantinedRollupsStayUnreadableInALaterEpoch` |
 | Nodes on old disks form a second cluster | No fix possible | [Their disks have no trace of later nodes](bugs/old-disk-of-single-node.md). [Runbook 7](../docs/runbooks.md#7-resolve-a-split) exports their writes |
 | Emptied seeds create a new cluster | Partly fixed | `TestEmptiedSeedsAwaitTheOtherMembers`. Seeds that were also rebooted [equal a first start](bugs/emptied-seeds-create-a-new-cluster.md); no test |
-| Two copies of one node run if they cannot reach each other | Open | No test. It is a stated [way to lose a write](../docs/guarantees.md#ways-to-lose-an-acknowledged-write) |
+| Two copies of one node run if they cannot reach each other | Open | `TestKnownIssueCopyOfARunningNodeStartsIfItCannotReachIt`. It is a stated [way to lose a write](../docs/guarantees.md#ways-to-lose-an-acknowledged-write) |
 | Colliding fingerprints hide an old disk | Fixed | From format 7: `TestLateEvidenceCountsForEveryLineage` |
 | A forced recovery gives up unlisted nodes, and can lose its fence | Partly fixed | `TestFenceOutlastsARestartBeforeItsSync`. [No plan can name those nodes](bugs/forced-recovery-gives-up-unlisted-nodes.md): `TestKnownIssuePlanLacksNodesThatOnlyUnreachableNodesKnow` |
-| A shard has one copy after a forced recovery | Open | No test. Replicas that may have other writes are [now set aside](replica-removals.md), but redundant ones are still deleted |
+| A shard has one copy after a forced recovery | Open | `TestKnownIssueWriteAfterAForcedRecoveryHasOneCopy`. Replicas that may have other writes are [now set aside](replica-removals.md), but redundant ones are still deleted |
 | A restore checks only the sizes of copied objects | Fixed | `TestDamagedObjectPassesNeitherABackupNorARestore` |
 | Retries of batches from before 0.5.0 omit lines or apply again | Open | No test. For trimmed batches [no exact rule exists](bugs/trimmed-batch-during-upgrade.md) |
 
@@ -39,7 +39,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | A retry under another scope applies again | Partly fixed | `TestConcurrentCopiesOfAnyScopeApplyOnce`. For earlier batches, `TestKnownIssueRetryUnderAnotherScopeOfABatchFromBeforeFormat7` |
 | The change feed misses what a rebuilt object changes | Fixed | `TestCursorEndsAtARebuildThatMayChangeReadings` |
 | The survivor of a forced recovery shows changes of the abandoned replicas | Partly fixed | `TestOldDiskDoesNotApplyADeletionOfAnotherHistory`. `TestKnownIssueForcedRecoveryKeepsCorrectionsOfAbandonedReplicas`, `TestKnownIssueTruncatedRollupsKeepDiscardedWrites` |
-| Under load, a reused ID gets 422 for under a minute | Partly fixed | `TestReencodedRetryIsAConflictAfterItHasLeftAFullTable`. After 10 minutes or on other shards, other content is still a new batch; no test |
+| Under load, a reused ID gets 422 for under a minute | Partly fixed | `TestReencodedRetryIsAConflictAfterItHasLeftAFullTable`. After 10 minutes or on other shards, other content is still a new batch: `TestKnownIssueLateRetryWithOtherBytesIsANewBatch` |
 | The retry of a stored and deleted batch is told to use a new ID | Fixed | `TestRetriesGetTheirFirstAnswerAcrossRetentionScopesAndARestore` |
 | A backup that spans changes of retention restores a state that never existed | Fixed | `TestShardsOfABackupAgreeOnTheKeptSeries`. Backups of 0.6.0 restore as before |
 | The bucket `wind/autogen` of 0.5.0 stays apart from `wind` | Open | No test. `TestMergingBuckets` covers the manual merge |
@@ -73,16 +73,16 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | CPU-starved nodes that start into full load acknowledge little | Open | `TestKnownIssueQueriesIgnoreLateWritesBesideAFastMedian` shows one cause |
 | `tiering run` on young data overloads the cluster | Partly fixed | `TestRunUploadsOnlyWhatWasDueAtItsStart`. It still takes [the idle cores for seconds](tiering.md#the-cost-of-tiering-run); no test |
 | A follower with too little space for its lag blocks its shard | Open | `TestKnownIssueLaggingFullFollowerBlocksADeletion` |
-| Batches fill a disk beyond its reserve | Partly fixed | `TestBurstLeavesTheSpaceForABackupAndADeletion`. A follower that the shard needs [can still fill](disk-space.md#batches-reserve-their-space); no test |
+| Batches fill a disk beyond its reserve | Partly fixed | `TestBurstLeavesTheSpaceForABackupAndADeletion`. A follower that the shard needs [can still fill](disk-space.md#batches-reserve-their-space): `TestKnownIssueSmallAppendsFillTheDiskOfANeededFollower` |
 | A floor frees nothing on a disk past its margin, and a quarantine reserves no space | Open | `TestKnownIssueFloorWithinASegmentFreesNothingPastTheMargin`, `TestKnownIssueFloorFreesNothingWhileAFlushDoesNotFit`. The quarantine has no test |
 | Full disks leave a shard without a leader, and block backups | Partly fixed | `TestBackupOfAFullDiskHoldsTheMemtables`, `TestBallastNeedsNoFallocate`. `TestKnownIssueSecondDiskFillsDuringAHandover` |
 | Damaged metadata in a sole replica blocks replication and backups | Partly fixed | `TestSoleReplicaRewritesDamagedBatchRecordsAndAppliesNoRetry`. `TestKnownIssueSoleReplicaRewritesDamagedDefinitions` |
 | A clean reboot beside a dead and a silent peer needs a vouch | Open | `TestKnownIssueCleanRebootBesideADeadAndASilentPeer`. Each alternative [stalls worse](clean-restart.md#a-holder-that-does-not-answer) |
 | Writing and deleting 100,000 fields repeatedly exceeds the memory limit | Fixed | `TestMergeOfWideRowsStaysWithinItsMemoryBound`, `TestReadOfWideRowsInAMemtableNeedsNoColumnPerField`, `TestCacheKeepsNoScratchMemoryOfAWideLayout` |
 | Expired series keep their memory | Open | No test; asserted by `TestExpiredSeriesKeepTheirMemoryUntilADeletion` |
-| The token log, dropped definitions, batch records and rollups grow without bound | Open | No test. Batch records now last until the rollups floor [without `--keep` too](bugs/retry-answers.md) |
+| The token log, dropped definitions, batch records and rollups grow without bound | Open | `TestKnownIssueExpiredScopedTokensAccumulate`, `TestKnownIssueDefinitionsOfDeletedSeriesAccumulate`, `TestKnownIssueBatchIDsAccumulateUntilTheRollupsFloor`, `TestKnownIssueFinalRollupsAreNotTiered`. Batch records now last until the rollups floor [without `--keep` too](bugs/retry-answers.md) |
 | Overload moves leaders, delays answers and prevents joins | Open | No test. Bursts [moved fewer leaders](slow-nodes.md#overload-after-the-rules-for-slow-votes-flushes-and-links) |
-| A slow leader stays without writes, or with slow frames | Open | `TestKnownIssueSlowLeaderOfAShardWithoutWritesStays`. Slow frames have no test |
+| A slow leader stays without writes, or with slow frames | Open | `TestKnownIssueSlowLeaderOfAShardWithoutWritesStays`, `TestKnownIssueSlowLeaderWithSlowFramesStays` |
 | One leader assigns all new turbines | Partly fixed | The delay fell [from 4.5 to 1.3 s](../docs/scale.md#486-machines), on more machines; no test |
 | A forced recovery needs the node of a failed disk to be stopped | Partly fixed | `TestForcedRecoveryListsAShardBesideARunningNodeWithADiskError`. `TestKnownIssueForcedRecoveryOmitsAShardBesideARunningNodeWithAFullDisk` |
 | New groups wait for a dead founder | Open | `TestKnownIssueAddedShardWaitsForADeadFounder`, and the same for new and restored groups. A founding by a majority [was unsafe](first-election.md) |
@@ -99,12 +99,12 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | A follower read on a recovering node needs a leader | Open | No test; asserted by `TestFollowerReadOnARecoveringNodeWaitsForALeader` |
 | Expired series that return exceed the series limit | Open | No test; asserted by `TestExpiredSeriesReturnPastTheLimit` |
 | A TLS connection past the limit gets no 503 | Open | No test; asserted by `TestTLSConnectionPastTheLimitIsClosedBeforeItsHandshake` |
-| Answers take over 4 s, and an isolated node holds writes | Partly fixed | `TestIsolatedNodeRefusesWritesQuickly`, `TestHeldRefusalLeavesTimeForTheSchedulingDelay`. `TestKnownIssuePartlyIsolatedNodeHoldsWrites`. Starved nodes and large bodies have no test |
+| Answers take over 4 s, and an isolated node holds writes | Partly fixed | `TestIsolatedNodeRefusesWritesQuickly`, `TestHeldRefusalLeavesTimeForTheSchedulingDelay`. `TestKnownIssuePartlyIsolatedNodeHoldsWrites`, `TestKnownIssueIsolatedNodeHoldsItsFirstWrite`. Starved nodes and large bodies have no test |
 | A long query fails if its snapshot is lost | No broken promise | A stated [limit](../docs/guarantees.md#promises): `TestResumedAnswerNeverMixesSnapshots`, `TestLostSnapshotRestartsTheStatementOrAbortsItsAnswer` |
 | An admin change of unknown outcome applies late | No broken promise | A stated [limit](../docs/guarantees.md#promises): `TestAbandonedChangeDoesNotUndoALaterOne`, `TestChangeWithoutPreconditionAppliesInTheOrderOfArrival` |
 | A rising floor leaves a deletion on some shards only | Partly fixed | `TestFloorDoesNotOvertakeAQueuedDeletion`. `TestKnownIssueDeletionThatAShardMissesBeforeTheFloorRises` |
 | Queued queries outlive their clients, and the batch delay holds handshakes and light loads | Partly fixed | `TestOnlyTheFirstWaitsOfASocketAreImmediate`, `TestWritesAreHeldOnlyWhileThatSavesEnoughCommits`. The queued queries have no test |
-| Tiered queries fetch more than they need | Open | No test |
+| Tiered queries fetch more than they need | Open | `TestKnownIssueHourlyAggregatesOfASparseSourceReadObjects`, `TestKnownIssueQueryOfOneSensorFetchesItsWholeTurbine` |
 | Nothing ran on 1,000 machines, for a year of history, or in a steady state | Open | No test. This version ran on [486 machines](five-hundred-machines.md); the rest is [not measured](../docs/performance.md#not-measured) |
 | Targets of efficiency, latency and scaling are missed | Open | No test. See [performance](../docs/performance.md) and [scale](../docs/scale.md) |
 | Clusters from before 0.3.0 scale badly, and those before 0.5.0 have no rolling upgrade | Open | No test. The refusal is asserted by `TestStartBesideAnEarlierReleaseNeedsTheMinimumFormat` |
