@@ -19,7 +19,8 @@
 |---|---|
 | Refuse every series whose period of silence starts below the readings floor | Not built. It refuses all dead numeric sensors there, whose answers are right |
 | Refuse if the daily rollups record a day without numbers in that period (`ListDaysWithoutNumbers`) | Built and discarded. It passes the test above, but refused a numeric series whose later readings were deleted, and still listed one whose string expired before a rollup covered it |
-| The same without the days of tombstones, as for [a late selector](late-selector-missed-expired-strings.md) | Not built. That entry records that a rebuild of the rollups can write the record for a numeric series, which would refuse a dead sensor of a live source; declaring it a direction did not reproduce that. The records are also local, so replicas could disagree |
+| The same without the days of tombstones, as for [a late selector](late-selector-missed-expired-strings.md) | Tried with `mayHaveExpiredStrings`. It finds the strings at 1 and at 1,440 rows a day. But after a rebuild of the expired days, as every upgrade from 0.5.0 makes, it also reports a dead numeric sensor of the denser source, whose answer is right today. Those days are rebuilt at a coarser depth, which cannot record "no string". The records are also local, so replicas could disagree |
+| Only the records of the finest depth, which that rebuild never writes | Not built. It misses sparse sources and rebuilt days, and files written before format 6 lack "no string" at that depth too |
 
 A complete fix needs a replicated record of each series' last string, which is a new stored form.
 
