@@ -78,8 +78,11 @@ The margin is read only if the range alone would be refused. Expired timestamps 
 | `where` beside a string of 1 Hz, 4 days of one turbine | 0.6 to 1.0 | 5.5 to 20 | 1.7 to 2.1 |
 | The same, 10 minutes | 0.5 to 0.9 | 5.3 to 14 | 0.9 to 1.0 |
 
-**What timestamps cannot decide.** A temporary move to a source that also sent in parallel for over an hour, within the range or 8 days of it, has the data of an outage beside a lidar, and is answered as one.
+**What timestamps cannot decide.** A temporary move to a source that also sent in parallel away from any gap, even once, within the range or 8 days of it, has the data of an outage beside a lidar or a weekly inspection, and is answered as one.
 604ab0eb refused that if the parallel time was over a day from the gap. Requiring concurrency near each gap means listing all gaps, which was that rule's cost.
 Conversely, an independent series that sends only in the sensor's gaps is refused, and so is an outage that lasts 8 days beyond the range or until now.
+
+In 2,400 queries of random histories with jitter and lost readings, before expiry, none of 888 with plain moves was wrong. Of 448 with an overlap around each move, 14 were wrong.
+Of 1,064 beside an independent series, 13 were refused, 12 of them with one day of data and long or many outages. After expiry, those counts were 0, 14 and 17.
 
 **Test.** `TestOnlyAConcurrentSeriesLeavesAGapAnOutage`, with ten kinds of move and five of outage.
