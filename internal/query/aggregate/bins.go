@@ -114,18 +114,12 @@ func (b *binner) binSeries(series, sensor catalog.Selection) (err error) {
 }
 
 // locateBins is a chunkConverter that gives the number of each finite value's bin. A bin includes its lower edge.
-// A direction's bin of 360 degrees is that of 0.
 func (b *binner) locateBins(results, _ []int64, values *codec.Column) error {
-	width, northBin := b.plan.aggregation.BinWidth, 0.0
-	if bin := math.Round(360 / width); b.sensorMeans.isDirection && bin <= maxBinNumber && b.plan.aggregation.ComputeBinCenter(int64(bin)) == 360 {
-		northBin = bin
-	}
+	width := b.plan.aggregation.BinWidth
 	b.floats = values.AppendFloats(b.floats[:0])
 	for index, number := range b.floats {
 		quotient := number / width
 		switch bin := math.Floor(quotient + math.Abs(quotient)*edgeTolerance + 0.5); {
-		case values.Kinds[index] != row.KindString && bin == northBin:
-			results[index] = 0
 		case values.Kinds[index] != row.KindString && math.Abs(bin) <= maxBinNumber:
 			results[index] = int64(bin)
 		case values.Kinds[index] == row.KindString || !rollup.IsFinite(number):
@@ -210,8 +204,26 @@ func (b *binner) summarizeRuns() {
 	}
 }
 
+// mergeNorthBins adds a direction's bin of 360 degrees to that of 0, if all its bins can be angles. b.bins must be sorted.
+func (b *binner) mergeNorthBins() {
+	last, computeCenter := len(b.bins)-1, b.plan.aggregation.ComputeBinCenter
+	if !b.sensorMeans.isDirection || last < 0 || computeCenter(b.bins[last].Start) != 360 || !isRangeOfAngles(computeCenter(b.bins[0].Start), 360) {
+		return
+	}
+	north := b.bins[last]
+	north.Start, b.bins[last], b.bins = 0, Bucket{}, b.bins[:last]
+	if index, isFound := slices.BinarySearchFunc(b.bins, north, compareBins); isFound {
+		b.bins[index].mergeBucket(&north, b.plan.statistics)
+	} else {
+		b.bins = slices.Insert(b.bins, index, north)
+	}
+}
+
+func compareBins(left, right Bucket) int { return cmp.Compare(left.Start, right.Start) }
+
 func (b *binner) writeBins() error {
-	slices.SortFunc(b.bins, func(left, right Bucket) int { return cmp.Compare(left.Start, right.Start) })
+	slices.SortFunc(b.bins, compareBins)
+	b.mergeNorthBins()
 	for chunk := range slices.Chunk(b.bins, MaxChunkBuckets) {
 		if err := b.writeBuckets(chunk); err != nil {
 			return err

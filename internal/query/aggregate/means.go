@@ -22,7 +22,7 @@ type meanReader struct {
 	evaluator *Evaluator
 	locator   bucketLocator
 	visit     ChunkVisitor
-	// isDirection selects the circular mean.
+	// isDirection selects the circular mean for each bucket whose readings can be angles.
 	isDirection bool
 
 	open   Bucket // Of the bucket that covers bounds.
@@ -72,7 +72,7 @@ func (m *meanReader) closeBucket() {
 		return
 	}
 	mean, isDefined := m.open.Mean(), true
-	if m.isDirection && m.open.Count > 1 {
+	if least, greatest := m.open.Min.Float64(), m.open.Max.Float64(); m.isDirection && least != greatest && isRangeOfAngles(least, greatest) {
 		mean, isDefined = m.computeCircularMean()
 	}
 	if math.IsNaN(mean) {
@@ -83,6 +83,9 @@ func (m *meanReader) closeBucket() {
 	}
 	m.open.Summary, m.open.SineSum, m.open.CosineSum = rollup.Summary{}, 0, 0
 }
+
+// isRangeOfAngles tells directions from other quantities with a direction's name, such as azimuth_motor_power.
+func isRangeOfAngles(least, greatest float64) bool { return least >= -360 && greatest <= 360 }
 
 // computeCircularMean has no result if the directions cancel out. The mean of a sensor with negative angles is at most 180.
 func (m *meanReader) computeCircularMean() (degrees float64, isDefined bool) {
