@@ -24,7 +24,10 @@ func (x *execution) visitLatest(selectors selectorUnion, times row.TimeRange, vi
 
 // visitLatestValues is visitLatest for the last reading that is no staleness marker. InfluxQL has no markers, so it reads
 // each series that ends in one again, up to that marker. Each visited series has its own ordinal.
-func (x *execution) visitLatestValues(selectors selectorUnion, times row.TimeRange, visit query.ReadingsVisitor) error {
+// If isNeeded is not nil, it reports whether the caller still needs a value of a field from before a marker's timestamp.
+func (x *execution) visitLatestValues(selectors selectorUnion, times row.TimeRange, isNeeded func(field string, marker int64) bool,
+	visit query.ReadingsVisitor,
+) error {
 	markers := map[int64]endedSources{} // By timestamp.
 	var selected endedSources           // Nil in the first read. A later one may match other series too.
 	ordinal := 0
@@ -47,9 +50,12 @@ func (x *execution) visitLatestValues(selectors selectorUnion, times row.TimeRan
 		return err
 	}
 	for len(markers) > 0 {
-		for _, timestamp := range slices.Collect(maps.Keys(markers)) {
+		for _, timestamp := range slices.Backward(slices.Sorted(maps.Keys(markers))) {
 			ended := markers[timestamp]
 			delete(markers, timestamp)
+			maps.DeleteFunc(ended, func(_ string, fields []string) bool {
+				return isNeeded != nil && !slices.ContainsFunc(fields, func(field string) bool { return isNeeded(field, timestamp) })
+			})
 			for keys := range slices.Chunk(slices.Collect(maps.Keys(ended)), maxEndedSourcesPerRead) {
 				selected, selectors = endedSources{}, nil
 				for _, key := range keys {

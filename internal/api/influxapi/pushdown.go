@@ -103,7 +103,7 @@ func (s *selection) pushLatest(calls []*aggregateCall, times row.TimeRange, keep
 		return nil, err
 	}
 	stringFields = map[string]bool{}
-	err = s.visitLatestValues(selectors, times, func(series *query.Series, timestamps []int64, values *codec.Column) error {
+	err = s.visitLatestValues(selectors, times, nil, func(series *query.Series, timestamps []int64, values *codec.Column) error {
 		reading := point{timestamp: timestamps[0], value: (&column{values: *values}).readValue(0)}
 		if reading.value.kind == kindString {
 			stringFields[string(series.Name)] = true

@@ -162,7 +162,7 @@ func (r *rowScan) readLatest(times row.TimeRange) error {
 	}
 	loaded := r.newBatch()
 	defer loaded.release()
-	if err := r.visitLatestValues(selectors, times, r.newCollector(loaded, r.sliceBytes)); errors.Is(err, errSliceFull) {
+	if err := r.visitLatestValues(selectors, times, nil, r.newCollector(loaded, r.sliceBytes)); errors.Is(err, errSliceFull) {
 		r.session.DiscardRead()
 		return r.readRange(times)
 	} else if err != nil {

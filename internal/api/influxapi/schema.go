@@ -50,8 +50,13 @@ func (x *execution) listFieldKinds(selectors selectorUnion) (map[string]valueKin
 	for _, name := range names {
 		newestTimestamps[name] = row.AllTime.Min
 	}
-	err = x.visitLatestValues(selectors, row.AllTime, func(series *query.Series, timestamps []int64, values *codec.Column) error {
-		if newest, isListed := newestTimestamps[string(series.Name)]; isListed && (timestamps[0] > newest || kinds[string(series.Name)] == kindNull) {
+	isNewest := func(field string, timestamp int64) bool {
+		newest, isListed := newestTimestamps[field]
+		return isListed && (timestamp > newest || kinds[field] == kindNull)
+	}
+	isNeeded := func(field string, marker int64) bool { return isNewest(field, marker-1) }
+	err = x.visitLatestValues(selectors, row.AllTime, isNeeded, func(series *query.Series, timestamps []int64, values *codec.Column) error {
+		if isNewest(string(series.Name), timestamps[0]) {
 			kinds[string(series.Name)], newestTimestamps[string(series.Name)] = kindFloat+valueKind(values.Kinds[0].Type()), timestamps[0]
 		}
 		return nil

@@ -4,10 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
@@ -33,6 +38,34 @@ func TestEndedSeriesKeepTheirLastValuesAndTypes(t *testing.T) {
 		{"SELECT count(state) FROM m", `"values":[[0,2]]`},
 		{"SHOW FIELD KEYS", `"values":[["power","integer"],["state","string"]]`},
 	})
+}
+
+// countingRouter counts the reads of a statement, each of which has one plan.
+type countingRouter struct {
+	query.Router
+	planCount *atomic.Int64
+}
+
+func (r countingRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error) {
+	r.planCount.Add(1)
+	return r.Router.PlanRead(selectors, isLinearizable, beforeWait)
+}
+
+func TestFieldKindsReadNoEndedSeriesThatCannotBeTheNewest(t *testing.T) {
+	const turbineCount = 50
+	var readCount atomic.Int64
+	f := newFixture(t, querytest.Options{WrapRouter: func(base query.Router) query.Router { return countingRouter{base, &readCount} }})
+	marker := makeStoredFloat(math.Float64frombits(0x7ff0000000000002))
+	for index := range int64(turbineCount) {
+		turbine := "t" + strconv.FormatInt(index, 10)
+		f.writeReading(turbine, "power", 2*index, row.IntValue(1))
+		f.writeReading(turbine, "power", 2*index+1, marker)
+	}
+	f.writeReading("running", "power", 0, row.StringValue([]byte("n/a")))
+	f.requireAnswers(t, [][2]string{{"SHOW FIELD KEYS", `"values":[["power","integer"]]`}})
+	if actual := readCount.Load(); actual > 10 {
+		t.Errorf("the kinds of %d ended series took %d reads, expected at most 10", turbineCount, actual)
+	}
 }
 
 func TestNumericWildcardIncludesEachFieldWithANumber(t *testing.T) {
