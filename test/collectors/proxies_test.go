@@ -325,3 +325,45 @@ func TestNginxTimeoutsOfWrites(t *testing.T) {
 	requests.Wait()
 	requireStatus("/write?delay=0s", "", 1, http.StatusNoContent)
 }
+
+// The first backend never answers, and the client leaves before nginx's timeout.
+func TestNginxAvoidsAPausedNodeAfterAnAbandonedLargeWrite(t *testing.T) {
+	requireCommand(t, "nginx")
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	cluster.KillAll()
+	isHeld := make(chan bool, 1)
+	for index, node := range cluster.Nodes {
+		backend := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			if isHeld <- index == 0; index == 0 {
+				<-t.Context().Done()
+			}
+		}))
+		t.Cleanup(backend.Close)
+		node.URL = backend.URL
+	}
+	address, heldCount := startProxy(t, "nginx", cluster), 0
+	for range 12 {
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = connection.SetDeadline(time.Now().Add(time.Minute))
+		fmt.Fprintf(connection, "POST /write HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Encoding: gzip\r\nContent-Length: 1000000\r\n\r\n%1000000s", "")
+		select {
+		case isAbandoned := <-isHeld:
+			if isAbandoned {
+				heldCount++
+			} else if _, err := io.ReadAll(connection); err != nil {
+				t.Fatal(err)
+			}
+		case <-time.After(time.Minute):
+			t.Fatal("no backend received the write")
+		}
+		connection.Close()
+	}
+	if heldCount != 1 {
+		t.Errorf("the paused node received %d of 12 writes, expected 1", heldCount)
+	}
+}
