@@ -23,6 +23,7 @@ That also serves clients and receiving nodes of 0.6.0, and the retry of line pro
 | **Every replica remembers a sum** | Chosen |
 
 **Cost.** Below format version 7, one fingerprint for each kept row below the floor in a batch with an ID, and at most 1,024 entries of 32 bytes for each replica. Rows at or above the floor take no further work.
+For those, `BenchmarkWritePath/tidy` applies a reading in 3.40, 3.17 and 3.62 ns, against 3.29, 3.44 and 3.15 before, in alternating runs. Kept rows were not timed.
 
 **What remains.** The conservative answer returns if the leader has not applied the batch since its start, or has applied 1,024 later ones of that kind.
 For the Go client's first attempt, that must happen between its two requests. So one retry may confirm a row that a later one reports as expired.
