@@ -19,7 +19,7 @@ The lost maps also held the reserved epoch, so even a listed shard drew a lower 
 | The placement tells the replicas of an added shard that its entry is of an earlier metadata epoch. If all are in term 0, they report a lost majority | The first proposal only listed the pending shards. But the metadata group is recovered first, which releases their polls, so they could elect in epoch 0 before their turn, or after an interrupted command |
 | The plan lists those shards together with the metadata group | The operator sees the loss before confirming, and one command suffices |
 | The controller's first map of a new metadata epoch skips four greatest steps of the reserved shard epoch | It is atomic with the rollback, and covers every shard. Skipping at each reservation gains nothing, because both recoveries would skip from the same value |
-| Of the empty replicas, the plan keeps one on a node that has some log | Found with the other rules in place: an emptied founder survived both recoveries under one replica ID, and its original disk then stayed in `recovering` in 7 of 22 shards |
+| Of the empty replicas, the plan keeps one on a node that has some log | Found with the other rules in place: an emptied founder survived both recoveries under one replica ID, and its [original disk](original-disk-of-a-repeated-survivor.md) then stayed in `recovering` in 7 of 22 shards |
 
 **Cost.** Nothing on the path of a write or a query. A forced recovery of the metadata group during `shard add` also recovers the pending shards, which lose nothing if they had not started.
 It uses a sixteenth of the unused shard epochs, so a cluster has about 100 such recoveries.

@@ -25,6 +25,8 @@ type testNode struct {
 	*Replica
 	disk       DurableState
 	isSyncHeld bool
+	// hasOtherHistory exempts the replica from the invariants.
+	hasOtherHistory bool
 }
 
 func (*testNode) FindSegment(topology.LogIndex) (last topology.LogIndex, sizeBytes int64, ok bool) {
@@ -137,6 +139,9 @@ func (c *testCluster) step(id topology.ReplicaID) {
 }
 
 func (c *testCluster) checkInvariants(n *testNode) {
+	if n.hasOtherHistory {
+		return
+	}
 	if n.Role() == Leader {
 		if other := c.leaders[n.Term()]; other != 0 && other != n.id {
 			c.t.Fatalf("replicas %v and %v both lead term %d", other, n.id, n.Term())

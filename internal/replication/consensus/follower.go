@@ -34,8 +34,10 @@ func (r *Replica) HasDiverged() bool { return r.hasDiverged }
 
 // contradictsCommit reports whether another entry than the one at position is committed at its index.
 func (r *Replica) contradictsCommit(position Position) bool {
-	return position.Index <= r.commit && position.Index >= r.log.base.Index && !r.log.contains(position) &&
-		EpochOf(r.log.position(r.commit).Term) == EpochOf(r.hard.Term)
+	if position.Index < r.log.base.Index {
+		return EpochOf(position.Term) > EpochOf(r.log.base.Term)
+	}
+	return position.Index <= r.commit && !r.log.contains(position)
 }
 
 func (r *Replica) handleLeaderMessage(m *Message) {
