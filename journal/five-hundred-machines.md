@@ -114,3 +114,35 @@ The load was 4.1 M readings/s with a burst to 10.2, and 1,000 dashboards. One zo
 ## The release candidate
 
 Question: does the code of 0.7.0, with joint memberships and disk credits, form on about 1,000 machines, and carry 40 M readings/s with a burst to 100 M/s while 5% fail, to a completed data check? No such run has had this code, and none that size.
+
+A third request for 1,000 machines was refused, so 5d66cce1 ran once on 486, with the load of [the table](#the-table). At second 90, 24 machines of one zone lost power, and they restarted at 137.
+From second 156 to 178 another zone was cut off from its peers, and a second burst began at 180. **The check found no mismatch in 12.5 billion readings, and `verify` found equal replicas of all shards.**
+
+| Seconds | Acknowledged, M/s | Write p50; p99; worst, ms | Turbine; farm panel p99, ms | Failed panels | Server cores | Machine time: server; network; disk; stolen; idle |
+|---|---|---|---|---|---|---|
+| 0 to 5, from empty | 39.1 | 21; 2,161; 2,751 | 1,133; 1,228 | 0 | 62 | 12.4; 13.1; 2.1; 2.9; 70 |
+| 20 to 60 | 40.4 | 10; 64; 905 | 80; 241 | 0 | 32 | 6.5; 12.7; 1.2; 3.8; 76 |
+| 60 to 89, the burst | 98.9 | 12; 88; 2,219 | 88; 265 | 5 | 49 | 10.0; 19.5; 2.0; 4.3; 64 |
+| 89 to 100, 5% fail | 99.4 | 12; 141; 5,077 | 177; 352 | 28 | 49 | 10.2; 20.3; 1.9; 4.4; 63 |
+| 100 to 120, without them | 99.0 | 12; 181; 5,249 | 180; 365 | 1 | 47 | 10.2; 20.3; 1.9; 4.0; 64 |
+| 155 to 175, a zone is cut off | 36.0 | 18; 16,137; 25,443 | 12,634; 12,399 | 4,218 of 19,887 | 44 | 8.9; 13.3; 0.6; 4.4; 73 |
+| 185 to 200, the second burst | 101.0 | 13; 214; 60,001 | 167; 416 | 62 | 56 | 11.4; 22.8; 1.9; 4.7; 59 |
+
+- **Formation** took 4.7 s, and 6.1 s on the last machine. An idle server used 1.2% of a core.
+- **The cut-off zone held its queries,** which used up the dashboards' connections: the median of all panels was 6 s.
+- **Two batches failed after 60 s of retries.** After the cut, the tunnels of five machines stayed broken toward some of their peers for minutes, as the network's own monitor showed. One of them led a shard, and still reached its followers.
+  The nodes that could not reach it answered 503 for that shard, and no replica forwards for them. Only the nodes' logs were examined, so a part of that outage may have another cause.
+
+### Is the first second slower?
+
+The slowest first write took twice as long as with 8396e51a. So 5d66cce1 and 050eab4f, which has neither joint memberships nor link windows, alternated on the same machines, from empty.
+
+| Seconds 0 to 5, in the order of the runs | 050eab4f | 5d66cce1 | 050eab4f | 5d66cce1 | 050eab4f |
+|---|---|---|---|---|---|
+| Ready at the median, s | 3.7 | 3.5 | 3.7 | 3.3 | 3.0 |
+| Write p99, ms | 2,004 | 1,358 | 1,238 | 1,518 | 1,312 |
+| Slowest write, ms | Over 6,000 | 2,642 | 2,496 | Over 6,000 | 2,376 |
+
+No regression shows: these machines were slower. In two runs, 37 and 22 batches exceeded the generators' 6 s because some nodes reached no leader of their shards, probably through the same tunnels.
+
+**Mistake.** A sixth run started while some servers of the previous cluster still ran. The emptied nodes joined that cluster, and rightly waited for an operator.
