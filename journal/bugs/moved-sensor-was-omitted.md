@@ -86,3 +86,44 @@ In 2,400 queries of random histories with jitter and lost readings, before expir
 Of 1,064 beside an independent series, 13 were refused, 12 of them with one day of data and long or many outages. After expiry, those counts were 0, 14 and 17.
 
 **Test.** `TestOnlyAConcurrentSeriesLeavesAGapAnOutage`, with ten kinds of move and five of outage.
+
+## Against 0.6.0: tags that change
+
+**Found by** an independent model's comparison with 0.6.0 on ordinary histories of sources.
+
+| How it showed | Cause |
+|---|---|
+| After a tag was added or removed, a measurement renamed or history imported, every range across that time got 400 | The gap had a selected reading and data of the other series, but at different times |
+| After `host` changed on the PLC alone, the turbine was omitted for good | A series with a conflicting tag was never an alternative. Tags cannot tell a successor from another inverter |
+| A range entirely after a move got 400, where 0.6.0 was right | The rule could recognize a move, but only refused it |
+
+**Fix.** Every series of the name is classified by its data, whatever its tags: it is a sibling's, it is concurrent, or it takes turns with the closest one and is the same sensor.
+If the closest has no data for the range, the one that takes turns is used, which is the choice of 0.6.0 without its forecasts and neighbors.
+A gap is refused only if the other series' data there could apply to a selected reading. A staleness marker is no data: the random test found that one hid a move of one reading.
+
+| Option | Why not |
+|---|---|
+| Clip the range to the span of the selected series | Not built. A tag that returns, or history imported into a hole, is inside that span |
+| Skip every series whose source has the selected field | Not built. It omits the time in which `status` has moved and `power` has not yet |
+| Test siblings for concurrency like any series | Not built. It takes a search for each pair, and refuses an inverter whose status has failed for good |
+| Join the readings of both series across a move | Not built. It is new behavior, and the means of steps read one series |
+| Take a farm's sensor if the selected series came from that farm | Not built. Each turbine without the sensor would read from every `T1` of the fleet |
+
+**Cost.** Medians of 11 sums with `where` over 200 sources with 5 days of 10-minute readings, in ms, in three alternating runs on a loaded machine:
+
+| Sources | 0.6.0 | Before | Now |
+|---|---|---|---|
+| One series of the name | 8.0 to 9.5 | 8.6 to 10.2 | 7.4 to 9.1 |
+| Beside a forecast | 7.5 to 8.2 | 9.8 to 10.5 | 9.5 to 11.1 |
+| The owner changes in the range | 8.3 to 9.5 | 8.0 to 9.0 | 11.5 to 14.3 |
+| 50 siblings per turbine | 8.3 to 11.3 | 9.4 to 10.9 | 15.3 to 16.6 |
+| Two days, after the PLC's `host` changed | 6.2 to 7.3 | No rows, wrongly | 10.5 to 11.6 |
+
+A moved sensor's history is read for every query, so that query needs the object store once the move is tiered. A label that names only the new series avoids that.
+
+**What still differs from 0.6.0.** These have the data of a failed sensor beside a forecast, and get 400: a stray reading beside a series that always sends, a move with an overlap of over 8 days,
+and an outage of over an hour that begins or ends a series beside a forecast. A source that keeps an old farm tag belongs to another turbine.
+As in 0.6.0, up to an hour is omitted if the sensor and the selected series change a tag's value that far apart, and a series that sends only after the sensor has stopped replaces it.
+
+**Tests.** `TestSensorOfARandomTopologyIsExactOrRefused` compares 15 topologies with an exact model and with a model of 0.6.0's choice, from readings and rollups. 120 histories of each pass.
+`TestOnlyASuccessorReplacesASensorThatStoppedLongAgo`. Three cases of the earlier tests, whose ranges lie entirely within a move, expect the exact sum instead of 400.

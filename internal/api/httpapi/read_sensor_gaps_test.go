@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
@@ -49,18 +48,18 @@ func TestSensorThatMovesAwayAndBackIsRefused(t *testing.T) {
 		{call + "onchange == 0&max_gap=3d", "sum", figures{"t1": 24}, ""},
 	}
 	rollupCases := []sensorCase{{`aggregate?match[]=energy{_measurement="scada"}` + binned + "follower", "sum", figures{"t1 bin 0": 12}, ""}}
-	for _, name := range []string{"moved", "overlapped", "brief", "repeated", "enclosing"} {
+	for _, name := range []string{"moved", "overlapped", "brief", "repeated"} {
 		cases = append(cases, sensorCase{call + name + " == 0", "sum", nil, "ambiguous"})
 		rollupCases = append(rollupCases, sensorCase{"aggregate?match[]=power" + binned + name, "sum", nil, "ambiguous"})
 	}
-	for name, sum := range map[string]float64{"yesterday": 24, "forecast": 12, "daily": 12, "sparse": 4, "unrelated": 12} {
+	for name, sum := range map[string]float64{"enclosing": 24, "yesterday": 24, "forecast": 12, "daily": 12, "sparse": 4, "unrelated": 12} {
 		cases = append(cases, sensorCase{call + name + " == 0", "sum", figures{"t1": sum}, ""})
 		rollupCases = append(rollupCases, sensorCase{"aggregate?match[]=power" + binned + name, "sum", figures{"t1 bin 0": sum}, ""})
 	}
 	requireSensorCases(t, cluster, start, append(cases, rollupCases...))
 	node := newAPINode(t, cluster, cachedRetention{floors: noFloors})
-	if actual, refusal := newNativeForm(call+"moved == 0", "sum").ask(node, start+12*3600, start+12*3600+60); !strings.Contains(refusal, "ambiguous") {
-		t.Errorf("a minute within the gap = %v %s, expected a refusal", actual, refusal)
+	if actual, refusal := newNativeForm(call+"moved == 0", "sum").ask(node, start+12*3600, start+12*3600+60); actual["t1"] != 1 {
+		t.Errorf("a minute within the gap = %v %s, expected the sum 1", actual, refusal)
 	}
 	cluster.Compact()
 	cluster.ApplyEverywhere(store.EncodeRetention(historyFloors.Readings, historyFloors.Rollups))

@@ -76,11 +76,12 @@ func TestSensorThatHasMovedToAnotherSourceIsRefused(t *testing.T) {
 	const call = "aggregate?match[]=power&functions=sum&"
 	cases := []sensorCase{
 		{call + `where=earlier{_measurement="plc"} == 0`, "sum", figures{"t1": 24}, ""},
+		{call + "where=earlier == 0", "sum", figures{"t1": 24}, ""},
 		{call + "where=paused == 0", "sum", figures{"t1": 12}, ""},
 		{call + "where=midday == 0&max_gap=30d", "sum", nil, "ambiguous"},
 	}
-	var rollupCases []sensorCase
-	for _, name := range []string{"earlier", "midday", "late", "returned", "stray"} {
+	rollupCases := []sensorCase{{call + "step=10m&bin_width=1&bin_by=earlier", "sum", figures{"t1 bin 0": 24}, ""}}
+	for _, name := range []string{"midday", "late", "returned", "stray"} {
 		cases = append(cases, sensorCase{call + "where=" + name + " == 0", "sum", nil, "ambiguous"})
 		rollupCases = append(rollupCases, sensorCase{call + "step=10m&bin_width=1&bin_by=" + name, "sum", nil, "ambiguous"})
 	}

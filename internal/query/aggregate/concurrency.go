@@ -142,10 +142,28 @@ func (j *Joiner) openTimestamps(series catalog.Selection, times row.TimeRange) *
 				return err
 			}
 		}
-		return readLeadingChunks(reader, series, times, visit)
+		return readLeadingChunks(reader, series, times, func(timestamps []int64, values *codec.Column) error {
+			return visitUnmarked(timestamps, values, 0, len(timestamps), visit)
+		})
 	})}
 	cursor.advance()
 	return cursor
+}
+
+// visitUnmarked visits, without values, each run of the timestamps from start to before end that has no staleness marker.
+func visitUnmarked(timestamps []int64, values *codec.Column, start, end int, visit ChunkVisitor) error {
+	for index := start; index <= end; index++ {
+		if index < end && !rollup.IsStalenessMarker(values.Kinds[index], values.Bits[index]) {
+			continue
+		}
+		if start < index {
+			if err := visit(timestamps[start:index], nil); err != nil {
+				return err
+			}
+		}
+		start = index + 1
+	}
+	return nil
 }
 
 // readLeadingChunks is readChunks for a visitor that mostly stops early. Opening a range costs more with its length, so the first day is read separately.
@@ -210,8 +228,8 @@ func estimateTimestamps(reader *store.Reader, series catalog.Selection, expired 
 		return len(records), nil
 	}
 	return reader.Scan(series, segment.Widen(expired, segment.TenMinutes), &store.Scanner{
-		VisitReadings: func(_ row.FieldIndex, timestamps []int64, _ *codec.Column, start, end int) error {
-			return visit(timestamps[start:end], nil)
+		VisitReadings: func(_ row.FieldIndex, timestamps []int64, values *codec.Column, start, end int) error {
+			return visitUnmarked(timestamps, values, start, end, visit)
 		},
 		VisitRecords: visitRecords, MaxWidth: segment.TenMinutes, Omitted: rollup.FieldDirections,
 	})

@@ -29,6 +29,8 @@ type Joiner struct {
 	// conditionSeries has the series of each condition for selected. One without fields means that there is none.
 	conditionSeries []catalog.Selection
 	copies          sensorCopies
+	// sensorOwners caches listOwners for the current shard, since each of many siblings asks for all others.
+	sensorOwners map[sensorOwnersKey][]row.SourceID
 
 	// Reads nest, so each takes its buffers from these lists.
 	idleReaders  []*store.Reader // Of the current shard.
@@ -51,7 +53,7 @@ func NewJoiner(aggregation *Aggregation, meter Meter) *Joiner {
 
 // SetShard makes the following calls read snapshot, through siblings of reader. The owner of reader charges their buffers with its own.
 func (j *Joiner) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
-	j.snapshot = snapshot
+	j.snapshot, j.sensorOwners = snapshot, nil
 	j.catalog, j.reader, j.idleReaders = snapshot.Catalog(), reader, nil
 }
 

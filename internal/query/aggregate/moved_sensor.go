@@ -23,11 +23,14 @@ var searchMargins = [...]int64{0, 3 * maxSensorDelay, maxSearchMargin}
 
 // checkSensorUnmoved refuses the query if one of alternatives has data in a gap of sensor that contains a selected reading within times.
 // That series may be the sensor in another source. It is something else, such as a forecast, if the two are concurrent and sensor resumes.
-func (j *Joiner) checkSensorUnmoved(sensor catalog.Selection, alternatives []catalog.Selection, times row.TimeRange) error {
+func (j *Joiner) checkSensorUnmoved(sensor catalog.Selection, alternatives []sensorCandidate, times row.TimeRange) error {
 	for _, alternative := range alternatives {
-		isConcurrent, err := j.checkGaps(sensor, alternative, times)
+		if alternative.Source == sensor.Source {
+			continue
+		}
+		isConcurrent, err := j.checkGaps(sensor, alternative.Selection, times)
 		if isConcurrent && err == nil {
-			err = j.checkEnds(sensor, alternative, times)
+			err = j.checkEnds(sensor, alternative.Selection, times)
 		}
 		if err != nil {
 			return err
@@ -41,25 +44,16 @@ func (j *Joiner) checkSensorUnmoved(sensor catalog.Selection, alternatives []cat
 func (j *Joiner) checkGaps(sensor, alternative catalog.Selection, times row.TimeRange) (isConcurrent bool, err error) {
 	for _, margin := range searchMargins {
 		var refusal error
-		var gapCount, gapLengthSum float64
 		search := concurrencySearch{times: addMargin(j.AddLookback(times), margin), isWidest: margin == maxSearchMargin}
-		forward := search
-		forward.maxGap = uint64(j.aggregation.MaxGap)
-		forward.visitFilledGap = func(gap row.TimeRange) (err error) {
-			gapCount, gapLengthSum = gapCount+1, gapLengthSum+float64(measureInterval(gap.Min, gap.Max))
-			if refusal == nil {
-				if err = j.checkUnaffected(sensor, alternative, gap, times); errors.Is(err, ErrInvalid) {
-					refusal, err = err, nil
-				}
+		isConcurrent, err = j.compareTimestamps(search, sensor, alternative, func(gap row.TimeRange) (bool, error) {
+			err := j.checkUnaffected(sensor, alternative, gap, times)
+			if errors.Is(err, ErrInvalid) {
+				refusal = err
+				return true, nil
 			}
-			return err
-		}
-		if isConcurrent, err = j.searchConcurrency(forward, sensor, alternative); isConcurrent || refusal == nil || err != nil {
-			return isConcurrent, err
-		}
-		// A sensor that sends in bursts has only gaps, but alternative may send throughout.
-		search.maxInterval = gapLengthSum / gapCount
-		if isConcurrent, err = j.searchConcurrency(search, alternative, sensor); isConcurrent || err != nil {
+			return false, err
+		})
+		if isConcurrent || refusal == nil || err != nil {
 			return isConcurrent, err
 		}
 		if search.isWidest {
@@ -67,6 +61,27 @@ func (j *Joiner) checkGaps(sensor, alternative catalog.Selection, times row.Time
 		}
 	}
 	return false, nil
+}
+
+// compareTimestamps runs search in both directions. The reverse one runs only if isRelevant accepts a gap of sensor that alternative fills.
+func (j *Joiner) compareTimestamps(search concurrencySearch, sensor, alternative catalog.Selection, isRelevant func(gap row.TimeRange) (bool, error)) (isConcurrent bool, err error) {
+	var hasRelevantGap bool
+	var gapCount, gapLengthSum float64
+	forward := search
+	forward.maxGap = uint64(j.aggregation.MaxGap)
+	forward.visitFilledGap = func(gap row.TimeRange) (err error) {
+		gapCount, gapLengthSum = gapCount+1, gapLengthSum+float64(measureInterval(gap.Min, gap.Max))
+		if !hasRelevantGap {
+			hasRelevantGap, err = isRelevant(gap)
+		}
+		return err
+	}
+	if isConcurrent, err = j.searchConcurrency(forward, sensor, alternative); isConcurrent || !hasRelevantGap || err != nil {
+		return isConcurrent, err
+	}
+	// A sensor that sends in bursts has only gaps, but alternative may send throughout.
+	search.maxInterval = gapLengthSum / gapCount
+	return j.searchConcurrency(search, alternative, sensor)
 }
 
 // checkEnds refuses the query if alternative has data for times before the first or after the last data that sensor has within maxSearchMargin of times.
@@ -98,16 +113,38 @@ func (j *Joiner) checkOutsideSpan(sensor, alternative catalog.Selection, span, t
 	return j.checkUnaffected(sensor, alternative, segment.After(AddClamped(span.Max, int64(j.aggregation.MaxGap))), times)
 }
 
-// checkUnaffected refuses the query if gap, in which sensor has no data, contains a selected reading within times and data of alternative.
+// checkUnaffected refuses the query if alternative has data in gap, in which sensor has none, for a selected reading within times.
 func (j *Joiner) checkUnaffected(sensor, alternative catalog.Selection, gap, times row.TimeRange) error {
-	isAffected, err := j.hasData(j.selected, segment.Intersect(gap, times))
-	if isAffected && err == nil {
-		isAffected, err = j.hasData(alternative, segment.Intersect(gap, j.AddLookback(times)))
+	if isNeeded, err := j.hasData(j.selected, segment.Intersect(gap, times)); err != nil || !isNeeded {
+		return err
 	}
-	if isAffected && err == nil {
-		return j.newAmbiguityError(sensor, alternative)
+	filled := segment.Intersect(gap, j.AddLookback(times))
+	if isFilled, err := j.hasData(alternative, filled); err != nil || !isFilled {
+		return err
 	}
-	return err
+	filled, err := j.findDataSpan(alternative, filled)
+	if err != nil {
+		return err
+	}
+	// A source that has a selected field keeps its sensor's last value to itself, as after the change of a tag.
+	if j.countSelectedFields(alternative.Source) == 0 {
+		filled = addMargin(filled, j.aggregation.Step)
+		filled.Max = AddClamped(filled.Max, int64(j.aggregation.MaxGap))
+	}
+	if isAffected, err := j.hasData(j.selected, segment.Intersect(filled, segment.Intersect(gap, times))); err != nil || !isAffected {
+		return err
+	}
+	return j.newAmbiguityError(sensor, alternative)
+}
+
+// countSelectedFields returns how many of the selected series' names source has as fields.
+func (j *Joiner) countSelectedFields(source row.SourceID) (count int) {
+	for _, field := range j.selected.Fields {
+		if _, isDefined := j.catalog.LookupField(source, []byte(j.catalog.FieldName(j.selected.Source, field))); isDefined {
+			count++
+		}
+	}
+	return count
 }
 
 func addMargin(times row.TimeRange, margin int64) row.TimeRange {

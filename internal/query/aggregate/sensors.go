@@ -47,8 +47,8 @@ func (j *Joiner) HasSensor(source row.SourceID, index int) (bool, error) {
 		own, err := j.findOwnField(source, sensors[index])
 		return own.Fields != nil, err
 	}
-	closest, _, err := j.listClosest(source, sensors[index])
-	return len(closest) > 0, err
+	candidates, err := j.listCandidates(source, sensors[index])
+	return len(candidates) > 0, err
 }
 
 // findOwnField returns the series of source that sensor names, or one without fields.
@@ -66,20 +66,37 @@ func (j *Joiner) findOwnField(source row.SourceID, sensor Sensor) (catalog.Selec
 	return catalog.Selection{Source: source, Fields: []row.FieldIndex{field}}, nil
 }
 
-// listClosest returns those series of the turbine of source that sensor names, and that are closest to source.
-// It consults only the catalog, so neither the range nor retention can make a more distant series take their place.
-// alternatives are the more distant series to which the sensor may have moved; see checkSensorUnmoved.
-func (j *Joiner) listClosest(source row.SourceID, sensor Sensor) (closest, alternatives []catalog.Selection, err error) {
+// sensorCandidate is a series that a Sensor names, with the results of measureDistance from the selected source.
+type sensorCandidate struct {
+	catalog.Selection
+	distance    int
+	hasConflict bool
+}
+
+// listCandidates returns those series of the turbine of source that sensor names, by ascending distance. It consults only the catalog.
+func (j *Joiner) listCandidates(source row.SourceID, sensor Sensor) (candidates []sensorCandidate, err error) {
 	own, err := j.findOwnField(source, sensor)
-	leastDistance := distanceOtherBucket
 	if own.Fields != nil {
-		closest, leastDistance = []catalog.Selection{own}, distanceSameSource
+		candidates = append(candidates, sensorCandidate{Selection: own, distance: distanceSameSource})
 	}
-	key := j.catalog.SourceKey(source)
-	turbine := row.FindLabel(key, j.aggregation.ShardKey)
-	// Without a turbine, only its own fields are certain to be on its shard. The fields of an event are those of its row.
-	if err != nil || len(turbine) == 0 || own.Fields != nil && j.aggregation.EndField != "" {
-		return closest, nil, err
+	if err != nil || own.Fields != nil && j.aggregation.EndField != "" { // The fields of an event are those of its row.
+		return candidates, err
+	}
+	others, err := j.searchTurbine(source, sensor)
+	for _, other := range others {
+		if distance, hasConflict := j.measureDistance(j.catalog.SourceKey(source), j.catalog.SourceKey(other.Source), sensor); distance != distanceUnrelated && other.Source != source {
+			candidates = append(candidates, sensorCandidate{other, distance, hasConflict})
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b sensorCandidate) int { return cmp.Compare(a.distance, b.distance) })
+	return candidates, err
+}
+
+// searchTurbine returns the series that sensor names among the sources with the same value of the shard key as source.
+func (j *Joiner) searchTurbine(source row.SourceID, sensor Sensor) (found []catalog.Selection, err error) {
+	turbine := row.FindLabel(j.catalog.SourceKey(source), j.aggregation.ShardKey)
+	if len(turbine) == 0 { // Without a turbine, only its own fields are certain to be on its shard.
+		return nil, nil
 	}
 	matchers := []*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchEqual, row.FieldLabel, sensor.Name), labels.MustNewMatcher(labels.MatchEqual, j.aggregation.ShardKey, string(turbine)),
@@ -87,39 +104,16 @@ func (j *Joiner) listClosest(source row.SourceID, sensor Sensor) (closest, alter
 	for _, label := range sensor.Labels {
 		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, label.Name, label.Value))
 	}
-	var candidates []catalog.Selection
 	err = j.catalog.SelectWithBudget(j.aggregation.Scope.Restrict([][]*labels.Matcher{matchers}), j.meter.ChargeWork, func(selection catalog.Selection) bool {
-		if selection.Source != source {
-			candidates = append(candidates, catalog.Selection{Source: selection.Source, Fields: slices.Clone(selection.Fields)})
-		}
+		found = append(found, catalog.Selection{Source: selection.Source, Fields: slices.Clone(selection.Fields)})
 		return true
 	})
 	later, laterErr := j.snapshot.FindLaterSeries() // After the search, so that it covers every definition that the search saw.
 	if err = cmp.Or(err, laterErr); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	for _, candidate := range candidates {
-		if later.Contains(candidate.Source, candidate.Fields[0]) {
-			continue
-		}
-		distance, hasConflict := j.measureDistance(key, j.catalog.SourceKey(candidate.Source), sensor)
-		if !hasConflict {
-			alternatives = append(alternatives, candidate)
-		}
-		if distance > leastDistance {
-			continue
-		}
-		if distance < leastDistance {
-			closest, leastDistance = closest[:0], distance
-		}
-		closest = append(closest, candidate)
-	}
-	if leastDistance != distanceSameSource {
-		alternatives = slices.DeleteFunc(alternatives, func(candidate catalog.Selection) bool {
-			return slices.ContainsFunc(closest, func(other catalog.Selection) bool { return other.Source == candidate.Source })
-		})
-	}
-	return closest, alternatives, j.meter.ChargeWork(BucketCost * len(candidates))
+	found = slices.DeleteFunc(found, func(series catalog.Selection) bool { return later.Contains(series.Source, series.Fields[0]) })
+	return found, j.meter.ChargeWork(BucketCost * len(found))
 }
 
 // The distances between two sources with one value of the shard key.
@@ -154,35 +148,64 @@ func (j *Joiner) measureDistance(key, otherKey []byte, sensor Sensor) (distance 
 }
 
 // findSeries returns the series that sensor names for the selected series within times, or one without fields.
-// Equally close series may succeed each other, as after a change of a tag. It refuses to choose if two have data for times.
+// That is the closest series or, if it has no data for times, the one to which the sensor has moved. It refuses to choose between two.
 func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange, usesRollups bool) (found catalog.Selection, err error) {
-	closest, alternatives, err := j.listClosest(j.selected.Source, sensor)
-	for index := 0; index < len(closest) && err == nil && !usesRollups; index++ {
-		err = j.checkRetained(closest[index], times, int64(j.aggregation.MaxGap))
-	}
-	if err != nil || len(closest) == 0 {
+	candidates, err := j.listCandidates(j.selected.Source, sensor)
+	if err != nil || len(candidates) == 0 {
 		return found, err
 	}
-	if len(closest) == 1 {
-		return closest[0], j.checkSensorUnmoved(closest[0], alternatives, times)
+	closest, distant := splitClosest(candidates)
+	for index := 0; index < len(closest) && err == nil && !usesRollups; index++ {
+		err = j.checkRetained(closest[index].Selection, times, int64(j.aggregation.MaxGap))
+	}
+	if err == nil {
+		distant, err = j.removeSiblingSensors(distant, sensor, times)
+	}
+	if err != nil || len(closest)+len(distant) == 1 {
+		return closest[0].Selection, err
 	}
 	if isNeeded, err := j.hasData(j.selected, times); err != nil || !isNeeded {
 		return found, err
 	}
-	for _, candidate := range closest {
-		switch hasData, err := j.hasData(candidate, j.AddLookback(times)); {
-		case err != nil:
-			return found, err
-		case hasData && found.Fields != nil:
-			return found, j.newAmbiguityError(found, candidate)
-		case hasData:
-			found = candidate
+	active, _, err := j.partitionByData(closest, times)
+	if err == nil && len(active) == 0 {
+		if active, err = j.listSuccessors(closest, distant, times); err == nil && len(active) > 0 && !usesRollups {
+			err = j.checkRetained(active[0].Selection, times, int64(j.aggregation.MaxGap))
 		}
 	}
-	if found.Fields == nil {
-		found = closest[0]
+	switch {
+	case err != nil:
+		return found, err
+	case len(active) > 1:
+		return found, j.newAmbiguityError(active[0].Selection, active[1].Selection)
+	case len(active) == 0:
+		active = closest
 	}
-	return found, j.checkSensorUnmoved(found, alternatives, times)
+	return active[0].Selection, j.checkSensorUnmoved(active[0].Selection, distant, times)
+}
+
+// splitClosest separates the candidates of the least distance from the others. candidates must ascend by distance.
+func splitClosest(candidates []sensorCandidate) (closest, distant []sensorCandidate) {
+	count := 0
+	for count < len(candidates) && candidates[count].distance == candidates[0].distance {
+		count++
+	}
+	return candidates[:count:count], candidates[count:]
+}
+
+// partitionByData separates the candidates that have data for times from the others.
+func (j *Joiner) partitionByData(candidates []sensorCandidate, times row.TimeRange) (active, silent []sensorCandidate, err error) {
+	for _, candidate := range candidates {
+		switch hasData, err := j.hasData(candidate.Selection, j.AddLookback(times)); {
+		case err != nil:
+			return nil, nil, err
+		case hasData:
+			active = append(active, candidate)
+		default:
+			silent = append(silent, candidate)
+		}
+	}
+	return active, silent, nil
 }
 
 func (j *Joiner) newAmbiguityError(first, second catalog.Selection) error {
@@ -200,9 +223,29 @@ func (j *Joiner) hasReading(selection catalog.Selection, times row.TimeRange) (i
 	return isFound, err
 }
 
-// hasData reports whether one of the series has a reading within times, or a rollup that has replaced its readings there.
+// hasValue is hasReading, except that a single staleness marker, as at the end of a series, does not count.
+func (j *Joiner) hasValue(selection catalog.Selection, times row.TimeRange) (isFound bool, err error) {
+	if times.Min > times.Max {
+		return false, nil
+	}
+	var endedFields []row.FieldIndex
+	var markerTimestamps []int64
+	err = j.reader.Latest(selection, times, func(field row.FieldIndex, timestamp int64, value row.Value) error {
+		if isFound = isFound || !rollup.IsStalenessMarker(value.Kind, value.Bits); !isFound {
+			endedFields, markerTimestamps = append(endedFields, field), append(markerTimestamps, timestamp)
+		}
+		return nil
+	})
+	for index := 0; index < len(endedFields) && !isFound && err == nil; index++ {
+		series := catalog.Selection{Source: selection.Source, Fields: endedFields[index : index+1]}
+		isFound, err = j.hasReading(series, segment.Intersect(times, segment.Before(markerTimestamps[index])))
+	}
+	return isFound, err
+}
+
+// hasData reports whether one of the series has a value within times, or a rollup that has replaced its readings there.
 func (j *Joiner) hasData(selection catalog.Selection, times row.TimeRange) (bool, error) {
-	isFound, err := j.hasReading(selection, times)
+	isFound, err := j.hasValue(selection, times)
 	if expired := j.snapshot.FindFloors(selection).ClipArchived(times); err == nil && !isFound && expired.Min <= expired.Max {
 		err = j.reader.Summarize(selection, segment.Widen(expired, segment.TenMinutes), segment.TenMinutes, func(_ row.FieldIndex, _ int64, summary *rollup.Summary) error {
 			if summary.FirstTimestamp > times.Max || summary.LastTimestamp < times.Min {
