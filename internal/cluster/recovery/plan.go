@@ -148,6 +148,9 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 		if !isRolledBack && !isBlocked && (len(recovery.LostNodes) == 0 && !isMajorityLost || hasHealthyMajority(observed, group, newest)) {
 			continue
 		}
+		for _, node := range listUnmappedLostNodes(observed, group) {
+			recovery.LostNodes = append(recovery.LostNodes, m.NodeName(node))
+		}
 		if recovery.survivor != 0 {
 			recovery.Node = m.NodeName(recovery.survivor.Node())
 		}
@@ -260,7 +263,23 @@ func awaitsOnlyMetadataGroup(observed *observation.Snapshot, group *clustermap.G
 			lostCount++
 		}
 	}
-	return lostCount <= len(group.Replicas)/2
+	// A learner can commit its promotion, and later entries, with a majority of the enlarged group.
+	hasLostLearner := len(listUnmappedLostNodes(observed, group)) > 0
+	return lostCount <= len(group.Replicas)/2 && (!hasLostLearner || lostCount+1 <= (len(group.Replicas)+1)/2)
+}
+
+// listUnmappedLostNodes returns the nodes outside group that have answered without a replica that a member's poll awaits.
+// A log names that replica, and the map may lag behind the log. Founders do not count, because an emptied one first awaits the others.
+func listUnmappedLostNodes(observed *observation.Snapshot, group *clustermap.Group) (nodes []topology.NodeID) {
+	for _, member := range observed.ListReportedMembers(group) {
+		for _, id := range observed.FindReplica(group.Shard, member).AwaitedPeers {
+			isFounder := id == topology.NewReplicaID(id.Node(), 0)
+			if !isFounder && group.ReplicaOn(id.Node()) == 0 && observed.IsMissing(group.Shard, id) && !slices.Contains(nodes, id.Node()) {
+				nodes = append(nodes, id.Node())
+			}
+		}
+	}
+	return nodes
 }
 
 // listBlockingNodes returns the unreachable nodes whose maps a replica of the metadata group awaits in collectMaps, if no vouch can end that wait.

@@ -39,6 +39,7 @@ const (
 	MessagePoll
 	// MessageReport carries the term, the durable log end in Position, Commit, Memberships (the last known to be committed,
 	// then the latest), and the report flags in Epoch. It echoes Nonce. Flag means that the reporter is recovering.
+	// In the answer to a pre-poll, the latest membership may come from the reporter's own poll.
 	MessageReport
 	// MessageDistrust says that the lineage in Nonce is lower than the recorded one, in Epoch.
 	MessageDistrust

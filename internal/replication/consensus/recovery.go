@@ -269,7 +269,7 @@ func (r *Replica) handlePoll(m *Message) {
 		*p = progress{id: p.id, next: r.log.lastIndex() + 1, lastContact: p.lastContact, isRecovering: true}
 		r.restartReplication(p, stateProbing)
 	}
-	poll := Message{From: m.From, Lineage: m.Lineage, Nonce: m.Nonce, Epoch: m.Epoch}
+	poll := Message{From: m.From, Lineage: m.Lineage, Position: m.Position, Nonce: m.Nonce, Epoch: m.Epoch}
 	if r.isPrePolling() && m.Position != prePollMark {
 		r.recovery.deferredPolls = replacePoll(r.recovery.deferredPolls, poll)
 		return
@@ -291,9 +291,14 @@ func (r *Replica) buildReport(poll *Message) Message {
 	if r.canRedeem(poll) {
 		flags |= reportRedeemsShutdownToken
 	}
+	latest := r.Membership()
+	// A pre-poll may reach only this replica, whose own membership may name replicas that no longer exist.
+	if reported := r.reportedMembership(); poll.Position == prePollMark && latest.Position.IsOlderThan(reported.Position) {
+		latest = reported
+	}
 	return r.address(Message{
 		Kind: MessageReport, Flag: r.hard.Recovering, To: poll.From, Nonce: poll.Nonce, Epoch: flags, EvidenceLineages: evidenceLineages,
-		Position: r.log.last(), Commit: r.log.position(r.commit), Memberships: []Membership{r.committedMembership(), r.Membership()},
+		Position: r.log.last(), Commit: r.log.position(r.commit), Memberships: []Membership{r.committedMembership(), latest},
 	})
 }
 
