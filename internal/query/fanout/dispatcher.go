@@ -31,7 +31,9 @@ type Config struct {
 	Placement func(shard topology.ShardID) []topology.NodeID
 	// IsMoveTarget reports whether a move in progress adds this node to shard. It may be nil.
 	IsMoveTarget func(shard topology.ShardID) bool
-	Queue        *admission.Queue
+	// IsIsolated returns replica.Stalls.IsIsolated. It may be nil.
+	IsIsolated func() bool
+	Queue      *admission.Queue
 	// Memory is the node's budget. One query may use half of the class memory.Queries.
 	Memory     *memory.Budget
 	Registerer prometheus.Registerer   // May be nil.
@@ -56,7 +58,7 @@ type Transport interface {
 type Router interface {
 	Layout() sharding.Layout
 	DirectoryEpoch() sharding.DirectoryEpoch
-	PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error)
+	PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func() error) (directory.ReadPlan, error)
 	PlanAllShards() directory.ReadPlan
 	DiscardCondition(failed directory.Condition)
 	ListCurrentShards(selectors [][]*labels.Matcher) []topology.ShardID

@@ -36,6 +36,7 @@ func (s *groupSet) recordHeartbeat(node topology.NodeID) {
 func (h *Host) HandleProgress(node topology.NodeID) {
 	h.detector.recordFrame(node, h.now)
 	h.latency.recordProgress(node)
+	h.router.RecordProgress(node)
 	contact, isKnown := h.contacts[node]
 	if !isKnown || h.now < contact.nextNoticeTick || h.now >= contact.heartbeatTick+maxCongestionTicks {
 		return

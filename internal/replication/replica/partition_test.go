@@ -83,3 +83,21 @@ func TestNodeWithoutPeersOfItsReplicasWaitsForTheElectionOfAnotherShard(t *testi
 	m.nodes[originNode].HandleDisconnect(leaderNode)
 	m.awaitCommit(m.startWrite(remoteShard), 3*int(ticksPerSecond))
 }
+
+func TestIncompleteFramesOnASlowLinkPreventIsolation(t *testing.T) {
+	m := newHostMesh(t)
+	for node := topology.NodeID(2); node <= meshNodeCount; node++ {
+		m.heldFrames[meshLink{node, originNode}] = nil
+	}
+	for range 10 * ticksPerSecond {
+		m.nodes[originNode].HandleProgress(2)
+		m.runTicks(1)
+		if m.nodes[originNode].LoadStalls().IsIsolated {
+			t.Fatal("IsIsolated is true, although bytes keep arriving from node 2")
+		}
+	}
+	m.runTicks(5 * int(ticksPerSecond))
+	if !m.nodes[originNode].LoadStalls().IsIsolated {
+		t.Error("IsIsolated is false 5 s after the last byte, expected true")
+	}
+}

@@ -22,7 +22,8 @@ const (
 	isolatedWriteTicks = 8
 )
 
-const isolationReason = "this node reaches no leader, and no majority of any shard; use another node"
+// IsolationReason is the message with which an isolated node refuses a write or a query.
+const IsolationReason = "this node reaches no leader, and no majority of any shard; use another node"
 
 // contactSearch is the state of the search for any shard that this node reaches.
 type contactSearch struct {
@@ -33,12 +34,22 @@ type contactSearch struct {
 	// hasReplica means that the placement lists this node. Otherwise silence is normal, and it searches only before demandExpiry.
 	hasReplica   bool
 	demandExpiry uint64
+	// progressExpiries has the tick until which the bytes of a node's incomplete frame count as contact.
+	progressExpiries map[topology.NodeID]uint64
 }
 
 func (r *Router) isIsolated() bool { return r.now >= r.search.startTick+isolationTicks }
 
 // recordDemand notes that a request waits for the answer to a leader query.
 func (r *Router) recordDemand() { r.search.demandExpiry = r.now + demandTicks }
+
+// RecordProgress notes that bytes keep arriving from node. On a slow link, one frame can take longer than isolationTicks.
+func (r *Router) RecordProgress(node topology.NodeID) {
+	if r.search.progressExpiries == nil {
+		r.search.progressExpiries = map[topology.NodeID]uint64{}
+	}
+	r.search.progressExpiries[node] = r.now + contactTicks
+}
 
 func (r *Router) tickContactSearch() {
 	search := &r.search
@@ -60,7 +71,8 @@ func (r *Router) reachesMajority(shard topology.ShardID) bool {
 	nodes := r.placement[shard]
 	count := 0
 	for _, node := range nodes {
-		if last, isKnown := r.senders[node]; node == r.options.Node || isKnown && r.now+suspectTicks < last.silenceTick+contactTicks {
+		last, isKnown := r.senders[node]
+		if node == r.options.Node || isKnown && r.now+suspectTicks < last.silenceTick+contactTicks || r.now < r.search.progressExpiries[node] {
 			count++
 		}
 	}
@@ -74,7 +86,7 @@ func (r *Router) refuseIsolatedBatch(write *Write) {
 	}
 	for index := 0; index < len(write.proposals) && write.pendingCount > 0; index++ {
 		if p := &write.proposals[index]; !p.isDone {
-			r.refuse(p, frame.Rejected, isolationReason)
+			r.refuse(p, frame.Rejected, IsolationReason)
 		}
 	}
 }
