@@ -23,7 +23,7 @@ a query that time failed fast, so a node paid once for each shard, and follower 
 - An answer that has begun keeps its retries.
 
 Every refusal checks the signal again, so the refusals end with the isolation.
-The signal counted only whole frames, so a slow link with one frame of over 4 s isolated a node. Now arriving bytes count as contact, for writes too.
+The signal counted only whole frames, so in a test a frame that outlasted the 15 s for which congestion defers elections isolated a node. Now arriving bytes count as contact, for writes too.
 
 Three of 18 processes were cut off for 25 s, and two of them got 20 queries of each kind per second. The table has the range of the two nodes, from one run of each build.
 

@@ -89,7 +89,7 @@ func TestIncompleteFramesOnASlowLinkPreventIsolation(t *testing.T) {
 	for node := topology.NodeID(2); node <= meshNodeCount; node++ {
 		m.heldFrames[meshLink{node, originNode}] = nil
 	}
-	for range 10 * ticksPerSecond {
+	for range 2 * maxCongestionTicks {
 		m.nodes[originNode].HandleProgress(2)
 		m.runTicks(1)
 		if m.nodes[originNode].LoadStalls().IsIsolated {
