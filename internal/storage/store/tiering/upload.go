@@ -95,6 +95,9 @@ func (u *upload) storeObject(ctx context.Context, stored *manifest.Segment) (*se
 	if err == nil {
 		err = u.Node.Store.Put(ctx, listing.StubBodyURL(), body.SizeBytes(), func(dst io.Writer) error { return body.Write(dst, listing) })
 	}
+	if err == nil { // The mount may have disappeared since the first check. If it has returned, the objects are not found below.
+		err = u.checkMarker(ctx, u.settings.Location)
+	}
 	if err == nil {
 		err = u.verifyObjects(ctx, listing)
 	}
