@@ -22,19 +22,12 @@ Of 287 statements, with all pairs of seven transformations and of 13 comparisons
 | With `fill(0)`, nested transformations lost their first row, which shifted `cumulative_sum` | The bound also limited the buckets that are filled | `influxd` bounds only the read, and fills one bucket per level. So does sensorlog now. A subquery may read as far as an outer `moving_average` |
 | `SHOW MEASUREMENTS WHERE farm = 'f1'` got 503 while any shard had no majority | Its extent was all series of the measurements | The extent is the union of the series that the comparisons read |
 
-**What remains.** A `SHOW` whose condition matches no series asks every shard whether the name is a field.
+**What remains.** A transformation of a subquery that has one too can have one more leading row than in `influxd`, as in 0.6.0. A `SHOW` whose condition matches no series asks every shard whether the name is a field.
 
 **Tests.** `TestNestedTransformationsFillOneBucketPerLevel` and `TestShowMeasurementsPlansOnlyTheComparedSeries`.
 
-## A transformation of a subquery that has one too
+## A fix of the extra row that was undone
 
-**How it showed.** It had one more leading row than in `influxd`, as in 0.6.0, and with `fill(0)` other first values.
-
-**Cause.** Each subquery had a bound of its own. InfluxDB's `query/compile.go` computes one range for the whole statement, from the outermost columns and interval.
-
-**Fix.** The outermost statement with a transformation sets `readBounds`, which its subqueries inherit. It costs no read.
-
-**Rejected.** Taking the bound from the outermost statement even if it has no transformation. All 1,792 compared statements then equaled `influxd`, against 1,426 before.
-But a `sum` of a subquery's hourly differences lost its first hour, which 0.6.0 includes and `TestGeneratedQueriesMatchInfluxDB` expects. The reference lists that difference.
-
-**Test.** `TestTransformationBoundsTheReadsOfItsSubquery`.
+InfluxDB computes one range for a whole statement. 8e3a0bde let the outermost statement with a transformation bound its subqueries too, and the differences from `influxd` fell from 366 to 109 of 1,792 statements.
+An independent model then showed that this imports InfluxDB's defect: a `cumulative_sum` of a subquery's hourly differences lost its first hour, and with `fill(0)` added the counter's whole value, 1,001,679 in place of 240.
+0.6.0 has both right. The extra row is a correct value, so the reference now lists it as a difference.

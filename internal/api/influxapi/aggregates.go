@@ -54,7 +54,7 @@ func (c *aggregateCall) hasSeveralPoints() bool {
 func (s *selection) compileAggregate(expression *influxql.Call, scope expressionScope) (evaluator, error) {
 	call := &aggregateCall{
 		index: len(s.aggregates), function: expression.Name,
-		times: s.clipToReadBounds(s.extendRange(scope.extraStepCount)), filledTimes: s.extendRange(scope.extraStepCount),
+		times: s.extendRange(min(scope.extraStepCount, s.maxExtraStepCount)), filledTimes: s.extendRange(scope.extraStepCount),
 	}
 	if err := s.compileParameters(call, expression); err != nil {
 		return nil, err
@@ -142,9 +142,6 @@ func (s *selection) computeAggregates() error {
 			}
 			return call.times == times
 		})
-		if times.Min > times.Max { // It is outside s.readBounds.
-			continue
-		}
 		calls, err := s.pushAggregates(calls, times)
 		if err == nil && len(calls) > 0 {
 			err = s.reduceRows(calls, func(scan *rowScan) error { return scan.readRetained(times) })

@@ -93,15 +93,3 @@ func TestNestedTransformationsFillOneBucketPerLevel(t *testing.T) {
 		{"SELECT difference(max(energy)), difference(difference(max(energy)))" + rest, `"values":[[0,4,4],[5,5,1],[10,5,0]]`},
 	})
 }
-
-func TestTransformationBoundsTheReadsOfItsSubquery(t *testing.T) {
-	const inner, bounds = " FROM (SELECT difference(max(energy)) AS d FROM m WHERE turbine = 'a'", " WHERE time >= 15s AND time < 30s"
-	const subquery = inner + " GROUP BY time(5s))"
-	newCounterFixture(t).requireAnswers(t, [][2]string{
-		{"SELECT difference(max(d))" + subquery + bounds + " GROUP BY time(5s)", `"values":[[20,0],[25,0]]`},
-		{"SELECT moving_average(max(d), 2)" + subquery + bounds + " GROUP BY time(5s)", `"values":[[15,5],[20,5],[25,5]]`},
-		{"SELECT difference(d)" + subquery + bounds, `"values":[[25,0]]`},
-		{"SELECT sum(d)" + subquery + bounds, `"values":[[15,15]]`},
-		{"SELECT difference(difference(max(d)))" + inner + " AND time < 7s GROUP BY time(1s))" + bounds + " GROUP BY time(5s)", `[{"statement_id":0}]`},
-	})
-}

@@ -3,7 +3,6 @@ package influxapi
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
-	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 	"github.com/juniper-grid/sensorlog/internal/sys/wire"
 )
 
@@ -47,9 +45,8 @@ type selection struct {
 	columns         []evaluator
 	aggregates      []*aggregateCall
 	transformations []*transformation
-	// readBounds limits the readings of the outermost statement with a transformation, and of its subqueries. Buckets beyond it are only filled.
-	// It is nil outside that statement.
-	readBounds *row.TimeRange
+	// maxExtraStepCount bounds how many of expressionScope.extraStepCount are read. The others are only filled.
+	maxExtraStepCount int
 	// previousReadings holds the state of each fillReadings, within one series.
 	previousReadings []*value
 	// hasPlainFields and hasTransformedFields mean that a column names a field or tag outside any aggregate, without or within a transformation.
@@ -73,6 +70,7 @@ func (x *execution) compileSelection(statement *influxql.SelectStatement, outer 
 	s := &selection{
 		execution: x, statement: statement, fill: statement.Fill, subqueries: listSubqueries(statement), grid: bucketGrid{location: statement.Location},
 		fieldSlots: map[string]int{}, tagSlots: map[string]int{}, groups: map[string]*group{}, subqueryColumns: map[string]bool{},
+		maxExtraStepCount: findMaxExtraStepCount(statement.Fields),
 	}
 	switch {
 	case statement.Target != nil:
@@ -92,6 +90,7 @@ func (x *execution) compileSelection(statement *influxql.SelectStatement, outer 
 		if err := s.inheritOptions(outer); err != nil {
 			return nil, err
 		}
+		s.maxExtraStepCount = max(s.maxExtraStepCount, outer.maxExtraStepCount-1) // The outer moving_average has used one.
 	}
 	slices.Sort(s.dimensions)
 	s.dimensions = slices.Compact(s.dimensions)
@@ -102,10 +101,6 @@ func (x *execution) compileSelection(statement *influxql.SelectStatement, outer 
 	s.times = row.TimeRange{Min: max(times.Min, bounds.Min), Max: min(times.Max, bounds.Max)}
 	if s.grid.step > 0 && s.times.Max == row.AllTime.Max {
 		s.times.Max = x.now.UnixNano()
-	}
-	if stepCount := findMaxExtraStepCount(statement.Fields); stepCount > 0 && s.readBounds == nil {
-		readBounds := s.extendRange(stepCount)
-		s.readBounds = &readBounds
 	}
 	for _, subquery := range s.subqueries {
 		for _, name := range subquery.ColumnNames()[1:] {
@@ -119,9 +114,6 @@ func (x *execution) compileSelection(statement *influxql.SelectStatement, outer 
 	}
 	if err := s.checkColumns(hasOwnStep); err != nil {
 		return nil, err
-	}
-	if len(s.aggregates) == 0 {
-		s.times = s.clipToReadBounds(s.times)
 	}
 	if _, hasWildcards := x.listedTags[statement]; hasWildcards {
 		s.ignoredGroup = &group{labels: make([]string, 1+len(s.dimensions)), points: make([][]point, len(s.aggregates))}
@@ -137,7 +129,7 @@ func (s *selection) inheritOptions(outer *selection) error {
 	if len(s.statement.SortFields) > 0 && s.orderMask != outer.orderMask {
 		return newInvalidError("subqueries must be ordered in the same direction as the query itself")
 	}
-	s.orderMask, s.readBounds = outer.orderMask, outer.readBounds
+	s.orderMask = outer.orderMask
 	s.dimensions = append(s.dimensions, outer.dimensions...)
 	s.grid.location = cmp.Or(s.grid.location, outer.grid.location)
 	if s.grid.step == 0 {
@@ -271,21 +263,15 @@ func (s *selection) listFields() []string { return slices.Collect(maps.Keys(s.fi
 
 // extendRange adds stepCount buckets before the first row, from which a transformation takes its first input.
 func (s *selection) extendRange(stepCount int) row.TimeRange {
-	times, length := s.times, min(int64(stepCount), math.MaxInt64/max(s.grid.step, 1))*s.grid.step
-	if s.orderMask == 0 {
-		times.Min = aggregate.AddClamped(times.Min, -length)
-	} else {
-		times.Max = aggregate.AddClamped(times.Max, length)
+	times := s.times
+	for range stepCount {
+		if s.orderMask == 0 {
+			times.Min = aggregate.AddClamped(times.Min, -s.grid.step)
+		} else {
+			times.Max = aggregate.AddClamped(times.Max, s.grid.step)
+		}
 	}
 	return times
-}
-
-// clipToReadBounds returns the part of times that s reads. Its subqueries get all of times, which they may fill.
-func (s *selection) clipToReadBounds(times row.TimeRange) row.TimeRange {
-	if s.subqueries != nil || s.readBounds == nil {
-		return times
-	}
-	return segment.Intersect(times, *s.readBounds)
 }
 
 func (s *selection) allocateSlot(slots map[string]int, name string) int {

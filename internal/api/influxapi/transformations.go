@@ -3,7 +3,6 @@ package influxapi
 import (
 	"cmp"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -71,18 +70,12 @@ func (s *selection) compileTransformation(call *influxql.Call, scope expressionS
 	}, err
 }
 
-// findMaxExtraStepCount returns InfluxDB's bound on the buckets that a statement and its subqueries read before the range:
-// the longest window of a moving_average in columns, 1 for any other transformation, or 0 without one.
+// findMaxExtraStepCount returns InfluxDB's bound on the buckets that nested transformations read before the range:
+// the longest window of a moving_average in columns, or 1.
 func findMaxExtraStepCount(columns influxql.Fields) int {
-	count := 0
+	count := 1
 	influxql.WalkFunc(columns, func(node influxql.Node) {
-		call, isCall := node.(*influxql.Call)
-		if !isCall {
-			return
-		}
-		if slices.Contains([]string{"cumulative_sum", "derivative", "difference", "elapsed"}, strings.TrimPrefix(call.Name, "non_negative_")) {
-			count = max(count, 1)
-		} else if call.Name == "moving_average" && len(call.Args) == 2 {
+		if call, isCall := node.(*influxql.Call); isCall && call.Name == "moving_average" && len(call.Args) == 2 {
 			length, _ := parseCountArgument(call, 2) // buildTransformer reports the error.
 			count = max(count, length)
 		}
