@@ -11,7 +11,7 @@ var answerMutants = []mutant{
 		{"query/plan/plan.go", "(p.IsPromQL() || p.NeedsAllReadings)", "p.IsPromQL()"},
 	}},
 	{"answer ignores the floor in the lookback of a condition", equivalenceTest, false, []substitution{
-		{"query/aggregate/sensors.go", "times, int64(j.aggregation.MaxGap))", "times, 0)"},
+		{"query/aggregate/sensors.go", "closest[index].Selection, times, int64(j.aggregation.MaxGap))", "closest[index].Selection, times, 0)"},
 	}},
 	{"answer ignores expired events", equivalenceTest, false, []substitution{
 		{"query/aggregate/events.go", "CheckReadingsRetained(c.floors, starts)", "CheckReadingsRetained(c.floors, segment.Intersect(starts, c.plan.Range))"},
@@ -23,7 +23,7 @@ var answerMutants = []mutant{
 		{"query/aggregate/sensors.go", "if own.Fields != nil {", `if own.Fields != nil && len(row.FindLabel(j.catalog.SourceKey(source), "inverter")) == 0 {`},
 	}},
 	{"answer has the arithmetic mean of a direction", equivalenceTest, false, []substitution{
-		{"query/aggregate/means.go", "m.isDirection && m.open.Count > 1", "false"},
+		{"query/aggregate/means.go", "m.isDirection && least != greatest", "false"},
 	}},
 	{"answer reads the ends of events in the zone of its months", equivalenceTest, false, []substitution{
 		{"query/aggregate/plan.go", "loadZone(aggregation.EndZone)", "location, nil"},

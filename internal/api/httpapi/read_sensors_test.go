@@ -225,7 +225,7 @@ func TestStepsOfADirectionHaveACircularMean(t *testing.T) {
 		degrees := []int{350, 6}[index%2]
 		writeLine(cluster, "scada,turbine=t1", historyStart+int64(30*index),
 			"power", 1, "wind_direction", degrees, "vane", degrees, "yaw_motor_current", degrees, "heading", []int{-100, -80}[index%2],
-			"azimuth_motor_power", []int{2000, 2100}[index%2], "azimuth_brake_pressure", []int{360, 900}[index/20])
+			"azimuth_motor_power", []int{2000, 2100}[index%2], "azimuth_brake_pressure", []int{360, 390}[index/20], "nacelle_position", []int{360, 9999}[index/20])
 	}
 	const call = "aggregate?match[]=power&functions=count&step=10m&bin_width=30&bin_by="
 	cases := []sensorCase{
@@ -234,7 +234,8 @@ func TestStepsOfADirectionHaveACircularMean(t *testing.T) {
 		{call + "heading", "count", figures{"t1 bin -90": 2}, ""},
 		{call + "yaw_motor_current", "count", figures{"t1 bin 180": 2}, ""},
 		{call + "azimuth_motor_power", "count", figures{"t1 bin 2040": 2}, ""},
-		{call + "azimuth_brake_pressure", "count", figures{"t1 bin 360": 1, "t1 bin 900": 1}, ""},
+		{call + "azimuth_brake_pressure", "count", figures{"t1 bin 360": 1, "t1 bin 390": 1}, ""},
+		{call + "nacelle_position", "count", figures{"t1 bin 0": 1, "t1 bin 9990": 1}, ""},
 		{"aggregate?match[]=azimuth_motor_power&functions=max&step=10m&bin_width=1&bin_by=power", "max", figures{"t1 bin 1": 2050}, ""},
 		{"aggregate?match[]=wind_direction&functions=max&step=10m&bin_width=1&bin_by=power", "max", figures{"t1 bin 1": 358}, ""},
 	}

@@ -204,14 +204,19 @@ func (b *binner) summarizeRuns() {
 	}
 }
 
-// mergeNorthBins adds a direction's bin of 360 degrees to that of 0, if all its bins can be angles. b.bins must be sorted.
+// mergeNorthBins adds a direction's bin of 360 degrees to that of 0, unless the values continue into the next bin.
+// b.bins must be sorted.
 func (b *binner) mergeNorthBins() {
-	last, computeCenter := len(b.bins)-1, b.plan.aggregation.ComputeBinCenter
-	if !b.sensorMeans.isDirection || last < 0 || computeCenter(b.bins[last].Start) != 360 || !isRangeOfAngles(computeCenter(b.bins[0].Start), 360) {
+	number := math.Round(360 / b.plan.aggregation.BinWidth)
+	if !b.sensorMeans.isDirection || number > maxBinNumber || b.plan.aggregation.ComputeBinCenter(int64(number)) != 360 {
 		return
 	}
-	north := b.bins[last]
-	north.Start, b.bins[last], b.bins = 0, Bucket{}, b.bins[:last]
+	northIndex, hasNorth := slices.BinarySearchFunc(b.bins, Bucket{Start: int64(number)}, compareBins)
+	if _, hasNext := b.indexes[int64(number)+1]; !hasNorth || hasNext {
+		return
+	}
+	north := b.bins[northIndex]
+	north.Start, b.bins = 0, slices.Delete(b.bins, northIndex, northIndex+1)
 	if index, isFound := slices.BinarySearchFunc(b.bins, north, compareBins); isFound {
 		b.bins[index].mergeBucket(&north, b.plan.statistics)
 	} else {

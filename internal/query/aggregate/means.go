@@ -72,7 +72,8 @@ func (m *meanReader) closeBucket() {
 		return
 	}
 	mean, isDefined := m.open.Mean(), true
-	if least, greatest := m.open.Min.Float64(), m.open.Max.Float64(); m.isDirection && least != greatest && isRangeOfAngles(least, greatest) {
+	// Other quantities can have a direction's name, as azimuth_motor_power does.
+	if least, greatest := m.open.Min.Float64(), m.open.Max.Float64(); m.isDirection && least != greatest && least >= -360 && greatest <= 360 {
 		mean, isDefined = m.computeCircularMean()
 	}
 	if math.IsNaN(mean) {
@@ -83,9 +84,6 @@ func (m *meanReader) closeBucket() {
 	}
 	m.open.Summary, m.open.SineSum, m.open.CosineSum = rollup.Summary{}, 0, 0
 }
-
-// isRangeOfAngles tells directions from other quantities with a direction's name, such as azimuth_motor_power.
-func isRangeOfAngles(least, greatest float64) bool { return least >= -360 && greatest <= 360 }
 
 // computeCircularMean has no result if the directions cancel out. The mean of a sensor with negative angles is at most 180.
 func (m *meanReader) computeCircularMean() (degrees float64, isDefined bool) {
