@@ -101,8 +101,9 @@ func (c *collection) addClaims(scans []*directoryScan) {
 }
 
 // reportOtherHistory logs one list per hour, unless the rebuild of a missing object may need it.
+// Below format 7, the leader does not know its members' disks, and cannot tell their lists from those of a copy.
 func (c *collection) reportOtherHistory(url string) {
-	if !c.hasMissingObject && !c.isWithin(c.reportTime, time.Hour) {
+	if c.allowsFormat7() && !c.hasMissingObject && !c.isWithin(c.reportTime, time.Hour) {
 		c.reportTime = c.Now()
 		c.Versions.Logger.Warn("the list of a copy of the cluster, or of its state before a move or a recovery, keeps objects from deletion; "+
 			"remove that file once no such disks will run again, and the status shows no missing object", "list", url)
