@@ -18,4 +18,4 @@
 
 **Cost.** Two comparisons per step. The bins are merged once per series, in place of a comparison per reading.
 
-**Test.** `TestStepsOfADirectionHaveACircularMean`.
+**Tests.** `TestStepsOfADirectionHaveACircularMean`, and for what remains `TestKnownIssueSmallQuantityWithTheNameOfADirectionHasACircularMean` and `TestKnownIssueSparseQuantityWithTheNameOfADirectionLosesItsBinOf360`.

@@ -26,6 +26,7 @@ That also serves clients and receiving nodes of 0.6.0, and the retry of line pro
 For those, `BenchmarkWritePath/tidy` applies a reading in 3.40, 3.17 and 3.62 ns, against 3.29, 3.44 and 3.15 before, in alternating runs. Kept rows were not timed.
 
 **What remains.** The conservative answer returns if the leader has not applied the batch since its start, or has applied 1,024 later ones of that kind.
-For the Go client's first attempt, that must happen between its two requests. So one retry may confirm a row that a later one reports as expired.
+For the Go client's first attempt, that must happen between its two requests. So one retry may confirm a row that a later one reports as expired (`TestKnownIssueRetryReportsAConfirmedKeptRowAsExpired`). So may one after a selector has left `--keep`.
+An independent model's 6,351 attempts had 9 such rows and no false confirmation. On equal seeds, stored rows that a first attempt refused fell from 41 to 0, and those of retries from 702 to 555, so the fix stays.
 
 **Tests.** `TestRestOfABatchFromBeforeFormat7IsConfirmed`, and `TestGoClientReportsOnlyTheExpiredRowDuringTheUpgrade` on real processes.
