@@ -7,7 +7,7 @@ A group [waits for good](bugs/new-cluster-ready-before-its-controller.md) if one
 | Rule | Purpose |
 |---|---|
 | A founder starts as recovering, and polls every peer | Its disk may be an empty or old copy of one that has voted |
-| The first election needs every vote | Every founder then has evidence of it, and one in term 0 on its first disk proves that there was none |
+| The first election needs every vote | Every founder then has evidence of it, and one in term 0 on its first disk proves that there was none. It [proves nothing about a forced start](bugs/two-empty-disks-after-a-forced-start.md) |
 
 **Both rules stay.** A founding by a majority was built in e9919f0a, and removed before its release, because it [let replicas diverge](bugs/majority-founding-left-no-evidence.md).
 

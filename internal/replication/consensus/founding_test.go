@@ -40,13 +40,43 @@ func TestFoundersOnReplacedDisksWaitForForcedRecovery(t *testing.T) {
 	}
 }
 
-func TestOneFounderOnItsFirstDiskLetsTheGroupForm(t *testing.T) {
+func TestMajorityOfFoundersOnTheirFirstDisksLetsTheGroupForm(t *testing.T) {
 	c := newCluster(t)
 	c.wipe(A)
-	c.replaceDisk(B, C)
+	c.wipe(B)
+	c.replaceDisk(C)
 	c.forgetHistory()
 	clear(c.leaders)
 	c.requireProgress(A, B, C)
+}
+
+// loseForcedStart starts the group by a forced recovery without C, and replaces the other disks. It reports whether the group then waits for the operator.
+func (c *testCluster) loseForcedStart() (isWaiting bool) {
+	c.nodes[A].ForceRecovery(0)
+	c.commit(A)
+	c.replaceDisk(A, B)
+	c.forgetHistory()
+	clear(c.leaders)
+	c.lastLeaderTerm = 0
+	c.tick(10*electionTicks, A, B, C)
+	return len(c.leaders) == 0 && c.nodes[A].IsMajorityLost() && c.nodes[B].IsMajorityLost()
+}
+
+func TestTwoEmptyDisksAfterAForcedStartWaitForTheOperator(t *testing.T) {
+	for name, newGroup := range map[string]func(*testing.T) *testCluster{"new": newFoundingCluster, "restored": newRestoredCluster} {
+		for _, isRebooted := range []bool{false, true} {
+			c := newGroup(t)
+			c.run(A, B, C)
+			if isRebooted {
+				c.reboot(C)
+			}
+			if !c.loseForcedStart() {
+				t.Fatalf("%s group, rebooted: %t: leaders = %v, expected a lost majority", name, isRebooted, c.leaders)
+			}
+			c.nodes[C].ForceRecovery(NewEpochTerm(2, 0))
+			c.requireProgress(C)
+		}
+	}
 }
 
 // The survivor has a new ID, and reboots after each of its syncs. It must stay from the first one after which it has applied

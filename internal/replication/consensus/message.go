@@ -60,6 +60,8 @@ const (
 	reportIsFromLeader
 	// reportHasLineages means that Message.EvidenceLineages follows the memberships. It needs topology.Format7.
 	reportHasLineages
+	// reportIsFromRestoringProcess is Config.IsRestoringProcess, until the group's first election. It needs topology.Format7.
+	reportIsFromRestoringProcess
 )
 
 // Message is a protocol message between two replicas of one group.

@@ -288,6 +288,9 @@ func (r *Replica) buildReport(poll *Message) Message {
 	if r.hard.OwnShutdownToken != (ShutdownToken{}) {
 		flags |= reportIsProvisional
 	}
+	if r.config.IsRestoringProcess && r.hard.Term <= r.config.RestoredTerm && r.config.Format.Allows(topology.Format7) {
+		flags |= reportIsFromRestoringProcess
+	}
 	if r.canRedeem(poll) {
 		flags |= reportRedeemsShutdownToken
 	}
@@ -432,6 +435,9 @@ func (r *Replica) IsMajorityLost() bool {
 	}
 	membership := r.reportedMembership()
 	own := report{from: r.id, term: r.hard.Term, last: r.log.last(), latest: r.Membership(), hasLostData: r.hard.DataLoss != LossUnproven}
+	if r.config.IsRestoringProcess {
+		own.flags = reportIsFromRestoringProcess
+	}
 	reports := append(slices.Clip(r.recovery.reports), own)
 	if r.recovery.mayHaveLostStart && !slices.ContainsFunc(reports, func(other report) bool { return other.term > 0 }) {
 		return len(membership.Voters) > 0 && len(r.listUnreportedMembers()) == 0
@@ -454,8 +460,12 @@ func (r *Replica) IsMajorityLost() bool {
 		}
 	}
 	if isBeforeFirstTerm {
-		// The first election needs every founder, so one that has never voted on its first disk proves that there was none.
-		return len(membership.Voters) > 0 && !slices.ContainsFunc(membership.Voters, func(id topology.ReplicaID) bool { return !slices.Contains(lost, id) })
+		// A forced recovery may have started the group without the intact founders, unless one of those has never stopped.
+		// A restore relies on that exception when two directories are emptied before it has finished.
+		hasRestoringProcess := slices.ContainsFunc(reports, func(other report) bool {
+			return other.flags&reportIsFromRestoringProcess != 0 && membership.IsVoter(other.from) && !slices.Contains(lost, other.from)
+		})
+		return membership.hasMajority(lost) && len(r.listUnreportedMembers()) == 0 && !hasRestoringProcess
 	}
 	// The membership of the newest log may have committed, and so may a change that only the lost disks held.
 	return membership.hasMajority(lost) || newest.latest.canCommitWithOnly(lost)

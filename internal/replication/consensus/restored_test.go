@@ -59,3 +59,31 @@ func TestRestoredGroupNoticesTwoLostDisksAfterItsFirstElection(t *testing.T) {
 		t.Fatalf("A has last index %d (majority lost: %t), expected the group to wait at index 1", c.nodes[A].LastIndex(), c.nodes[B].IsMajorityLost())
 	}
 }
+
+// newRestoringCluster is newRestoredCluster with processes that have run since before the cluster's creation.
+func newRestoringCluster(t *testing.T) *testCluster {
+	c := newRestoredCluster(t)
+	c.config.IsRestoringProcess = true
+	return c
+}
+
+func TestRestoringProcessSuppliesTheBackupToTwoEmptiedFounders(t *testing.T) {
+	c := newRestoringCluster(t)
+	c.replaceDisk(A, B)
+	c.tick(10*electionTicks, A, B)
+	if c.nodes[A].IsMajorityLost() {
+		t.Error("IsMajorityLost() = true, expected false before the report of C")
+	}
+	c.tick(10*electionTicks, A, B, C)
+	if role := c.nodes[C].role; role != Leader {
+		t.Errorf("C has role %v, expected %v", role, Leader)
+	}
+}
+
+func TestKnownIssueRestoringProcessMissesAForcedStart(t *testing.T) {
+	var result error
+	if !newRestoringCluster(t).loseForcedStart() {
+		result = errors.New("the group serves the backup without the entries of the forced start")
+	}
+	knownissue.ExpectFailure(t, result)
+}

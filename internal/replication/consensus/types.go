@@ -124,6 +124,8 @@ type Config struct {
 	IsBatch func(*Entry) bool
 	// RestoredTerm is the term of the entries that a backup has supplied, or zero. No election takes place in it.
 	RestoredTerm topology.Term
+	// IsRestoringProcess means that this process has run since before the creation of a restored cluster.
+	IsRestoringProcess bool
 	// Machine identifies the machine that the process runs on.
 	Machine uint64
 	// Format limits the fields that messages may have.

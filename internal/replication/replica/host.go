@@ -124,6 +124,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	set.options.WAL.Incarnation = options.Random.Uint64()
 	set.config = consensus.Config{HeartbeatTicks: HeartbeatTicks, ElectionTicks: ElectionTicks, Machine: options.Machine, Random: options.Random}
 	set.config.RestoredTerm = options.RestoredTerm
+	set.config.IsRestoringProcess = options.IsFoundingProcess && options.RestoredTerm > 0
 	set.config.Format = options.Format
 	set.config.IsBatch = isBatchEntry
 	set.config.MeasureDiskCredit = set.measureDiskCredit
