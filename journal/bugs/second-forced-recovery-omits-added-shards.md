@@ -24,6 +24,6 @@ The lost maps also held the reserved epoch, so even a listed shard drew a lower 
 **Cost.** Nothing on the path of a write or a query. A forced recovery of the metadata group during `shard add` also recovers the pending shards, which lose nothing if they had not started.
 It uses a sixteenth of the unused shard epochs, so a cluster has about 100 such recoveries.
 
-**Limits.** More than four lost reservations can exceed the skip; at their mean step it takes nine. If both recoveries included the metadata group, both skip from the same value, and either epoch may be the higher one.
+**Limits.** More than four lost reservations can exceed the skip; at their mean step it takes nine. If both recoveries included the metadata group, both skip from the same value, and either epoch may be the higher one, unless the first was the [start of the cluster](two-empty-disks-after-a-forced-start.md).
 
 **Tests.** `TestSecondForcedRecoveryOutranksTheStartOfAddedShards`, `TestForcedRecoveryListsAddedShardsWhoseStartMayBeLost`, `TestFoundersWaitForTheOperatorIfTheirStartMayBeLost`, `TestEpochAfterARecoveryOfTheMetadataGroupExceedsLostReservations`.

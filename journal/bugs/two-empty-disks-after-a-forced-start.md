@@ -17,9 +17,12 @@ All groups elected leaders in epoch 0, `status` said healthy, and leader reads r
 | The exception for new clusters too | Their first election follows the creation at once, so it would gain little, and leave the loss possible beside a paused founder |
 | The emptied founders wait until the intact one has ended its poll, without a flag | It may have ended that poll before its crash |
 
+With that rule alone, the second forced recovery repeated the metadata epoch 1, and an original disk that returned stopped all nodes as a split. Beside an intact founder in term 0, it now omits one metadata epoch,
+skips twice as many shard epochs, and keeps that founder, because an emptied one [may have survived the first](original-disk-of-a-repeated-survivor.md).
+
 **Cost.** Nothing on the path of a write or a query. A new cluster that loses two disks before its first election needs a forced recovery. So does a restore with two emptied directories, if the third node has restarted or runs an earlier release.
 
 **Open.** A restoring founder that was paused or cut off during the forced start, and has never restarted, sees exactly an interrupted restore.
 In any cluster, the loss of the survivor's disk alone goes unnoticed if the forced start gave up both other founders: they see a formation with one replaced disk.
 
-**Tests.** `TestTwoEmptyDisksAfterAForcedStartWaitForTheOperator`, `TestRestoringProcessSuppliesTheBackupToTwoEmptiedFounders`, `TestKnownIssueRestoringProcessMissesAForcedStart`.
+**Tests.** `TestSecondForcedStartOfANewClusterOutranksTheFirst`, `TestTwoEmptyDisksAfterAForcedStartWaitForTheOperator`, `TestRestoringProcessSuppliesTheBackupToTwoEmptiedFounders`, `TestKnownIssueRestoringProcessMissesAForcedStart`.

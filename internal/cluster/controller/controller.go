@@ -56,7 +56,7 @@ func (c *controller) run(ctx context.Context) error {
 			return err
 		}
 		if next.Epoch() < consensus.EpochOf(c.term) {
-			recovery.SkipLostEpochs(next)
+			recovery.SkipLostEpochs(next, consensus.EpochOf(c.term))
 		}
 		next.BeginTimeline(consensus.EpochOf(c.term), time.Now())
 		return nil

@@ -126,8 +126,9 @@ func (c *Coordinator) applyForcedRecoveries(ctx context.Context, recoveries []Fo
 	recoveries = slices.DeleteFunc(slices.Clone(recoveries), func(recovery ForcedRecovery) bool { return recovery.Node == "" })
 	recoveryCount := len(recoveries)
 	if last := len(recoveries) - 1; last >= 0 && recoveries[last].group.Shard == topology.MetadataShard {
-		c.reserveMetadataEpoch(ctx, slices.Collect(maps.Keys(observed.Reports)), newest.Metadata+1)
-		if err := c.forceReplica(ctx, recoveries[last], newest.Metadata+1); err != nil {
+		epoch := chooseMetadataEpoch(observed, newest.Metadata)
+		c.reserveMetadataEpoch(ctx, slices.Collect(maps.Keys(observed.Reports)), epoch)
+		if err := c.forceReplica(ctx, recoveries[last], epoch); err != nil {
 			return err
 		}
 		recoveries = recoveries[:last]

@@ -41,6 +41,15 @@ func findNewestEpochs(observed *observation.Snapshot) (newest replica.Epochs) {
 	return newest
 }
 
+// chooseMetadataEpoch returns the epoch for a forced recovery of the metadata group, above newestEpoch.
+// It omits the epoch of a forced start that only the lost disks may know.
+func chooseMetadataEpoch(observed *observation.Snapshot, newestEpoch uint32) uint32 {
+	if findIntactFounder(observed, observed.Map.Group(topology.MetadataShard)) != nil {
+		return newestEpoch + 2
+	}
+	return newestEpoch + 1
+}
+
 // reserveMetadataEpoch makes nodes report epoch from now on, so that a later recovery exceeds it even if nobody hears from this one's survivor.
 func (c *Coordinator) reserveMetadataEpoch(ctx context.Context, nodes []topology.NodeID, epoch uint32) {
 	rpc.ForEachConcurrently(nodes, func(_ int, node topology.NodeID) {
@@ -82,15 +91,19 @@ func computeMaxEpochStep(usedEpoch uint32) uint32 {
 	return 1 + (consensus.MaxEpoch-usedEpoch-1)/epochStepDivisor
 }
 
-// SkipLostEpochs raises the reserved shard epoch in next, the first map after a forced recovery of the metadata group.
+// SkipLostEpochs raises the reserved shard epoch in next, the first map after the forced recovery that began metadataEpoch.
 // The lost versions may have reserved epochs that no reachable node knows, and a disk with one of those must not outrank a later recovery.
-func SkipLostEpochs(next *clustermap.Map) {
+func SkipLostEpochs(next *clustermap.Map, metadataEpoch uint32) {
 	reserved, err := parseReservedEpoch(next.Records[epochRecordKey])
 	if err != nil { // drawEpoch reports it.
 		return
 	}
 	reserved = max(reserved, findNewestEpochs(&observation.Snapshot{Map: next}).Data)
-	for count := 0; count < lostReservationCount && reserved < consensus.MaxEpoch-1; count++ {
+	stepCount := lostReservationCount
+	if metadataEpoch > next.Epoch()+1 { // A lost metadata epoch has skipped from the same value.
+		stepCount *= 2
+	}
+	for count := 0; count < stepCount && reserved < consensus.MaxEpoch-1; count++ {
 		reserved += computeMaxEpochStep(reserved)
 	}
 	if next.Records == nil {

@@ -66,7 +66,7 @@ func TestEpochAfterARecoveryOfTheMetadataGroupExceedsLostReservations(t *testing
 		for range lostReservationCount {
 			lostEpoch, _ = drawEpoch("", lostEpoch)
 		}
-		SkipLostEpochs(clusterMap)
+		SkipLostEpochs(clusterMap, 1)
 		var err error
 		if knownEpoch, err = drawEpoch(clusterMap.Records[epochRecordKey], 0); err != nil || knownEpoch <= lostEpoch {
 			t.Fatalf("after %d recoveries: epoch %d and error %v, expected an epoch above %d", recoveryCount, knownEpoch, err, lostEpoch)
@@ -74,8 +74,34 @@ func TestEpochAfterARecoveryOfTheMetadataGroupExceedsLostReservations(t *testing
 		clusterMap.Records[epochRecordKey] = fmt.Sprint(knownEpoch)
 	}
 	clusterMap.Records[epochRecordKey] = fmt.Sprint(consensus.MaxEpoch - 2)
-	SkipLostEpochs(clusterMap)
+	SkipLostEpochs(clusterMap, 1)
 	if epoch, err := drawEpoch(clusterMap.Records[epochRecordKey], 0); err != nil || epoch != consensus.MaxEpoch {
 		t.Errorf("epoch %d and error %v, expected the last epoch to stay available", epoch, err)
+	}
+}
+
+// A forced recovery may have started a new cluster on n1 and n2, which are now empty. Their original disks must not outrank the next one.
+func TestSecondForcedStartOfANewClusterOutranksTheFirst(t *testing.T) {
+	clusterMap := placementtest.NewMap(3, 1, 1, 1)
+	reports := map[topology.NodeID]*observation.NodeReport{}
+	for node := topology.NodeID(1); node <= 3; node++ {
+		conditions := observation.Recovering | observation.Polling | observation.MajorityLost | observation.LostData.If(node < 3)
+		id := topology.NewReplicaID(node, 0)
+		reports[node] = &observation.NodeReport{Replicas: []observation.ReplicaReport{{ID: id, Conditions: conditions}, {Shard: topology.MetadataShard, ID: id, Conditions: conditions}}}
+	}
+	observed := observation.NewSnapshot(clusterMap, reports)
+	if plan := planForcedRecovery(observed); len(plan) != 2 || plan[0].Node != "n3" || plan[1].Node != "n3" {
+		t.Errorf("plan = %+v, expected both groups on n3", plan)
+	}
+	metadataEpoch := chooseMetadataEpoch(observed, 0)
+	if metadataEpoch != 2 {
+		t.Errorf("metadata epoch = %d, expected 2", metadataEpoch)
+	}
+	lostMap := clusterMap.Clone()
+	SkipLostEpochs(lostMap, 1)
+	SkipLostEpochs(clusterMap, metadataEpoch)
+	lostEpoch, _ := drawEpoch(lostMap.Records[epochRecordKey], 0)
+	if reserved, _ := parseReservedEpoch(clusterMap.Records[epochRecordKey]); reserved <= lostEpoch {
+		t.Errorf("reserved shard epoch = %d, expected one above %d", reserved, lostEpoch)
 	}
 }

@@ -104,6 +104,9 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 				return slices.ContainsFunc(observed.Reports[report.ID.Node()].Replicas, func(other observation.ReplicaReport) bool { return other.LastIndex > 0 })
 			}), newest)
 		}
+		if newest != nil && newest.Has(observation.LostData) { // For the same reason, after a lost start of a new cluster.
+			newest = cmp.Or(findIntactFounder(observed, group), newest)
+		}
 		kept := chooseSurvivor(observed, group, newest)
 		missingIndex := slices.IndexFunc(group.Members(), func(id topology.ReplicaID) bool {
 			return observed.IsMissing(group.Shard, id) && !observed.HasDiskFailure(id.Node())
@@ -175,6 +178,18 @@ func planForcedRecovery(observed *observation.Snapshot) []ForcedRecovery {
 // isInTermZero reports whether no reported member of group has taken part in an election.
 func isInTermZero(observed *observation.Snapshot, group *clustermap.Group) bool {
 	return findNewestReplica(observed, group, func(report *observation.ReplicaReport) bool { return report.Term > 0 }) == nil
+}
+
+// findIntactFounder returns a founder that has not lost data, if group is in term 0 and reports a lost majority. Otherwise it returns nil.
+// A forced recovery may have started the group without that founder.
+func findIntactFounder(observed *observation.Snapshot, group *clustermap.Group) *observation.ReplicaReport {
+	isMajorityLost := findNewestReplica(observed, group, func(report *observation.ReplicaReport) bool { return report.Has(observation.MajorityLost) }) != nil
+	if !isMajorityLost || !isInTermZero(observed, group) {
+		return nil
+	}
+	return findNewestReplica(observed, group, func(report *observation.ReplicaReport) bool {
+		return report.ID == topology.NewReplicaID(report.ID.Node(), 0) && !report.Has(observation.LostData|observation.Damaged)
+	})
 }
 
 // preferFormerReplica lets an orphan replace kept, which may be nil, if its log is newer, or as new and its rank is higher.
