@@ -160,7 +160,7 @@ func (p *process) delayOutput(isDelayed *bool) bool {
 func (p *process) refreshView() {
 	p.node.view = p.node.s.view
 	p.refreshTiering()
-	p.host.SetShards(p.node.view.placement, p.node.listFoundingReplicas(), p.node.view.pendingShards)
+	p.host.SetShards(p.node.view.placement, p.node.listFoundingReplicas(), p.node.view.pendingShards, 0)
 	p.deliver(p.node.s.delay(3*time.Second), p.refreshView)
 }
 

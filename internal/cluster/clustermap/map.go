@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/sharding"
@@ -56,6 +57,9 @@ func (n Node) IsLost(isDown bool) bool { return isDown && (n.Dead || n.State != 
 // RestoredFromRecordKey names the record that holds the ID of the backed-up cluster.
 const RestoredFromRecordKey = "restored_from"
 
+// FirstTermRecordKey names the record that holds the result of FindFirstTerm.
+const FirstTermRecordKey = "first_term"
+
 // Map is one version of the cluster's metadata. A published Map is immutable.
 type Map struct {
 	ClusterID  string `json:"cluster_id"`
@@ -104,6 +108,12 @@ func (m *Map) ListPendingShards() (shards []topology.ShardID) {
 		shards = append(shards, topology.ShardID(shard))
 	}
 	return shards
+}
+
+// FindFirstTerm returns the term above which pending shards elect their first leaders. It is zero until a forced recovery of the metadata group.
+func (m *Map) FindFirstTerm() topology.Term {
+	term, _ := strconv.ParseUint(m.Records[FirstTermRecordKey], 10, 64) // An absent record gives zero.
+	return topology.Term(term)
 }
 
 // MayHaveLostStart reports whether group is an added shard whose entry dates from before epoch of the metadata group.

@@ -116,7 +116,7 @@ func (a *Agent) ListLeaderlessShards() []topology.ShardID {
 // Attach connects the node's replicas to the agent.
 func (a *Agent) Attach(replicas *engine.Engine) {
 	a.Cache.Subscribe(func(current *clustermap.Map) {
-		replicas.SetShards(current.Placement(), current.FoundingReplicas(a.NodeID()), current.ListPendingShards())
+		replicas.SetShards(current.Placement(), current.FoundingReplicas(a.NodeID()), current.ListPendingShards(), current.FindFirstTerm())
 	})
 	a.Local.SetEngine(replicas)
 }

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/localnode"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
@@ -20,7 +19,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/replicaops"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
-	"github.com/juniper-grid/sensorlog/internal/replication/consensus"
 )
 
 // Coordinator carries out an operator's vouch or forced recovery. It runs on any node, because the controller may be down.
@@ -161,8 +159,7 @@ func (c *Coordinator) forceReplica(ctx context.Context, recovery ForcedRecovery,
 	request := replicaops.Request{
 		Operation: replicaops.ForceRecovery, Replica: recovery.survivor, LastIndex: recovery.LastIndex, PlannedTerm: recovery.Term,
 		ReportedMembers: recovery.reportedMembers, NewestLogEnd: recovery.newestLogEnd,
-		// With the time, the terms of two recoveries differ and ascend even if their epochs are equal.
-		Term: consensus.NewEpochTerm(epoch, uint64(time.Now().UnixMilli()/10)),
+		Term: newRecoveryTerm(epoch),
 	}
 	if recovery.emptyOrphan != 0 {
 		if _, err := c.replicas.Call(ctx, node, recovery.group, replicaops.Drop, recovery.emptyOrphan); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/clustermap"
 	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
@@ -93,6 +94,7 @@ func computeMaxEpochStep(usedEpoch uint32) uint32 {
 
 // SkipLostEpochs raises the reserved shard epoch in next, the first map after the forced recovery that began metadataEpoch.
 // The lost versions may have reserved epochs that no reachable node knows, and a disk with one of those must not outrank a later recovery.
+// They may also have added shards, so those that are added from now on start in the last skipped epoch.
 func SkipLostEpochs(next *clustermap.Map, metadataEpoch uint32) {
 	reserved, err := parseReservedEpoch(next.Records[epochRecordKey])
 	if err != nil { // drawEpoch reports it.
@@ -110,4 +112,10 @@ func SkipLostEpochs(next *clustermap.Map, metadataEpoch uint32) {
 		next.Records = map[string]string{}
 	}
 	next.Records[epochRecordKey] = strconv.FormatUint(uint64(reserved), 10)
+	next.Records[clustermap.FirstTermRecordKey] = strconv.FormatUint(uint64(newRecoveryTerm(reserved)), 10)
+}
+
+// newRecoveryTerm returns a term of epoch. With the time, the terms of two recoveries differ and ascend even if their epochs are equal.
+func newRecoveryTerm(epoch uint32) topology.Term {
+	return consensus.NewEpochTerm(epoch, uint64(time.Now().UnixMilli()/10))
 }

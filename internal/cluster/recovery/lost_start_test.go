@@ -105,3 +105,16 @@ func TestSecondForcedStartOfANewClusterOutranksTheFirst(t *testing.T) {
 		t.Errorf("reserved shard epoch = %d, expected one above %d", reserved, lostEpoch)
 	}
 }
+
+func TestShardsAddedAfterARecoveryOfTheMetadataGroupStartInAnUnusedEpoch(t *testing.T) {
+	clusterMap := placementtest.NewMap(3, 1, 1, 1)
+	if term := clusterMap.FindFirstTerm(); term != 0 {
+		t.Errorf("FindFirstTerm() = %d before a forced recovery, expected 0", term)
+	}
+	lostEpoch, _ := drawEpoch("", 0)
+	SkipLostEpochs(clusterMap, 1)
+	laterEpoch, _ := drawEpoch(clusterMap.Records[epochRecordKey], 0)
+	if epoch := consensus.EpochOf(clusterMap.FindFirstTerm()); epoch <= lostEpoch || epoch >= laterEpoch {
+		t.Errorf("the first term is of epoch %d, expected one between %d and %d", epoch, lostEpoch, laterEpoch)
+	}
+}

@@ -88,8 +88,16 @@ func (r *Replica) startPreVote() {
 	}
 }
 
+// SetFirstTerm makes this replica campaign above term while its log is empty.
+// A lost cluster map may have founded a group with the same shard and replica IDs, whose entries must not match this one's.
+func (r *Replica) SetFirstTerm(term topology.Term) { r.firstTerm = term }
+
 func (r *Replica) campaign(isTransfer bool) {
-	r.becomeFollower(max(r.hard.Term, r.config.RestoredTerm)+1, 0)
+	term := max(r.hard.Term, r.config.RestoredTerm)
+	if r.log.lastIndex() == 0 {
+		term = max(term, r.firstTerm)
+	}
+	r.becomeFollower(term+1, 0)
 	r.role = Candidate
 	r.castVote(r.id)
 	r.requestVotes(Message{Kind: MessageVote, Flag: isTransfer}, r.sendAfterSync)

@@ -239,6 +239,32 @@ func TestGroupWithALogRecoversAlthoughItsStartMayBeLost(t *testing.T) {
 	c.requireProgress(A, B, C)
 }
 
+// The cluster map has lost the group, which is founded again under the same replica IDs.
+func TestOriginalDiskOfAGroupThatIsFoundedAgainStopsAsDiverged(t *testing.T) {
+	lost := newCluster(t)
+	lost.commit(A, B, C)
+	lost.commit(A, B, C)
+	originalDisk := lost.copyDisk(C)
+	c := newFoundingCluster(t)
+	for _, n := range c.nodes {
+		n.SetFirstTerm(NewEpochTerm(9, 1000))
+	}
+	c.requireNoLeader(A, B)
+	c.elect(A, A, B, C)
+	for range 3 {
+		c.commit(A, B, C)
+	}
+	if epoch := EpochOf(c.nodes[A].Term()); epoch != 9 {
+		t.Errorf("the first leader is in epoch %d, expected 9", epoch)
+	}
+	c.restore(C, originalDisk)
+	c.nodes[C].hasOtherHistory = true
+	c.tick(10*electionTicks, A, B, C)
+	if !c.nodes[C].HasDiverged() {
+		t.Error("HasDiverged() = false on the original disk, expected true")
+	}
+}
+
 func TestKnownIssueNewGroupWaitsForADeadFounder(t *testing.T) {
 	c := newFoundingCluster(t)
 	c.tick(10*electionTicks, A, B)

@@ -44,6 +44,8 @@ type Replica struct {
 	confirmation   *confirmation
 	shutdown       *shutdown
 	claims         []claim
+	// firstTerm is that of SetFirstTerm.
+	firstTerm topology.Term
 	// isContested means that a peer has addressed another replica on this node since the latest Placement.
 	isContested bool
 	hasDiverged bool

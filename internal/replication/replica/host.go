@@ -48,6 +48,7 @@ type HostOptions struct {
 	// has then lost data, unless it belongs to one of PendingShards: the added shards, ascending, that have never held any.
 	IsFoundingOver bool
 	PendingShards  []topology.ShardID
+	FirstTerm      topology.Term // That of PendingShards; see consensus.Replica.SetFirstTerm.
 	RestoredTerm   topology.Term // See consensus.Config.
 	// IsFoundingProcess means that the node has run since before the cluster's creation; see consensus.Replica.MarkFounding.
 	IsFoundingProcess bool
@@ -225,8 +226,8 @@ func (h *Host) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
 
 // SetShards is SetPlacement for a cluster whose shard count may change. It creates the founding replicas of the shards
 // that the previous placement lacked. The arguments are those of HostOptions.
-func (h *Host) SetShards(placement, foundingReplicas map[topology.ShardID][]topology.NodeID, pendingShards []topology.ShardID) {
-	h.options.PendingShards = pendingShards
+func (h *Host) SetShards(placement, foundingReplicas map[topology.ShardID][]topology.NodeID, pendingShards []topology.ShardID, firstTerm topology.Term) {
+	h.options.PendingShards, h.options.FirstTerm = pendingShards, firstTerm
 	h.lifecycle.addFoundingReplicas(foundingReplicas)
 	h.SetPlacement(placement)
 }

@@ -74,6 +74,9 @@ func (c *lifecycle) startGroup(replayed *replayedGroup, isRecovering bool) {
 		state.Membership = g.founding
 	}
 	g.core = consensus.New(replayed.id, &c.config, g, state, c.now)
+	if isPending {
+		g.core.SetFirstTerm(c.options.FirstTerm)
+	}
 	c.addGroup(g)
 }
 

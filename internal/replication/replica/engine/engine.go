@@ -58,7 +58,7 @@ type Config struct {
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
 	IsFoundingOver              bool
 	IsFoundingProcess           bool
-	RestoredTerm                topology.Term
+	RestoredTerm, FirstTerm     topology.Term
 	PendingShards               []topology.ShardID
 	RestoredClusterID           string
 	HasCompleteOmissions        bool
@@ -151,7 +151,7 @@ func Start(config Config) (*Engine, error) {
 	host, err := replica.OpenHost(replica.HostOptions{
 		Node: config.Node, FS: config.Disk.FS(), Directory: config.Directory, Witness: config.Witness, Machine: config.Machine, Format: config.Format,
 		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas, IsFoundingOver: config.IsFoundingOver, RestoredTerm: config.RestoredTerm,
-		PendingShards: config.PendingShards, IsFoundingProcess: config.IsFoundingProcess,
+		PendingShards: config.PendingShards, FirstTerm: config.FirstTerm, IsFoundingProcess: config.IsFoundingProcess,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
 		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		WorkerCount: min(max(admission.CountCores()/2, minWorkerCount), maxWorkerCount), MaxBatchDelay: config.MaxBatchDelay, OpenConcurrency: openConcurrency,

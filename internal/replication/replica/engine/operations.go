@@ -109,8 +109,8 @@ func (e *Engine) SetPlacement(placement map[topology.ShardID][]topology.NodeID) 
 }
 
 // SetShards calls replica.Host.SetShards. The caller must not modify the arguments afterwards.
-func (e *Engine) SetShards(placement, foundingReplicas map[topology.ShardID][]topology.NodeID, pendingShards []topology.ShardID) {
-	e.update(func() { e.host.SetShards(placement, foundingReplicas, pendingShards) })
+func (e *Engine) SetShards(placement, foundingReplicas map[topology.ShardID][]topology.NodeID, pendingShards []topology.ShardID, firstTerm topology.Term) {
+	e.update(func() { e.host.SetShards(placement, foundingReplicas, pendingShards, firstTerm) })
 }
 
 // CreateReplica durably creates an empty replica under an unused ID. If a used
