@@ -19,7 +19,8 @@ The original disk's replicas then stop as `diverged`, or stay in `recovering` if
 | The reserved epoch at the time of the election | A concurrent forced recovery uses the same one |
 | Fresh replica generations | The controller would then replace the original disk's replicas by itself. But hosts, restores and plans all recognize a founder by generation 0, so it is no small change |
 
-**Cost.** Nothing in a cluster whose metadata group has never been recovered. In the others, the directory takes the added shards for recovered ones, and rebuilds itself once after an addition; lookups of turbines that are not cached wait for that.
+**Cost.** Nothing in a cluster whose metadata group has never been recovered. In the others, the directory checks each added shard once, like a recovered one.
+In the first version it did so before the shard had the marker of the last rebuild, and rebuilt itself: each addition refused one of about 170 writes of new turbines with 503. It now checks only the shards that its table has.
 
 **Open.**
 
@@ -28,4 +29,4 @@ The original disk's replicas then stop as `diverged`, or stay in `recovering` if
 - If the shards are not added again, the returning disk makes the controller adopt them, and queries of all shards get 503 until another forced recovery.
 - A controller or a first leader of an earlier release uses term 1 as before.
 
-**Tests.** `TestOriginalDiskOfAGroupThatIsFoundedAgainStopsAsDiverged`, `TestShardsAddedAfterARecoveryOfTheMetadataGroupStartInAnUnusedEpoch`.
+**Tests.** `TestShardThatTheTableLacksIsNotCheckedForALostRebuild`, `TestOriginalDiskOfAGroupThatIsFoundedAgainStopsAsDiverged`, `TestShardsAddedAfterARecoveryOfTheMetadataGroupStartInAnUnusedEpoch`.

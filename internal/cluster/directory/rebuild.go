@@ -55,6 +55,10 @@ func (s *Server) checkAvailableLocked(leader *leaderState) error {
 // have a generation that only the table knows, so a restore would not recognize the retries of their batches.
 func (s *Server) checkShardsLocked(leader *leaderState, recovered []shardEpoch) {
 	epoch, shardCount := leader.table.epoch, len(leader.table.loads)
+	// An added shard gets its marker only in useAddedShards, and no turbine before that. recovered is ascending.
+	for len(recovered) > 0 && int(recovered[len(recovered)-1].shard) >= shardCount {
+		recovered = recovered[:len(recovered)-1]
+	}
 	if leader.isChecking || slices.Equal(recovered, leader.checkedShards) || s.config.Environment.Now().Before(leader.nextCheckTime) {
 		return
 	}
