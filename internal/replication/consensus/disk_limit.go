@@ -20,10 +20,9 @@ func (r *Replica) hasEntry(position Position) bool {
 	return position.Index <= r.commit || r.log.contains(position)
 }
 
-// DropExcessBatches precedes HandleMessage. It ends the entries of m before the first new batch that exceeds Config.MeasureDiskLimit,
-// unless the leader has set m.Flag.
+// DropExcessBatches precedes HandleMessage. It ends the entries of m before the first new batch that exceeds Config.MeasureDiskLimit.
 func (r *Replica) DropExcessBatches(m *Message) {
-	if len(m.Entries) == 0 || m.Kind != MessageAppend || m.Flag || m.Term < r.hard.Term || r.config.MeasureDiskLimit == nil {
+	if len(m.Entries) == 0 || m.Kind != MessageAppend || m.Term < r.hard.Term || r.config.MeasureDiskLimit == nil {
 		return
 	}
 	limitBytes := r.config.MeasureDiskLimit()
@@ -56,12 +55,33 @@ func (r *Replica) computeStatedLevel() DiskLevel {
 	return r.config.DiskLevel
 }
 
-// overridesDiskLimit reports whether p has dropped a batch that no majority can store, even once all failed voters have returned.
-// Only a deletion could then free space, and it waits behind that batch. An exhausted follower that needs segments receives no batch to drop.
-func (r *Replica) overridesDiskLimit(p *progress) bool {
-	return p.disk.statedLevel == diskOverflowing && !r.hasQuorumOfFollowers(r.Membership(), func(other *progress) bool {
-		return other.disk.statedLevel < DiskExhausted || other.disk.statedLevel == DiskExhausted && other.state < stateSealing
+// abandonDroppedBatch makes a follower campaign that has dropped a batch which no majority can store, even once all failed voters have returned.
+// Only a deletion could free space, and it waits behind that batch. The follower's election truncates the batch, which is uncommitted if it wins.
+func (r *Replica) abandonDroppedBatch() {
+	for _, p := range r.leadership.followers {
+		isBlocked := p.disk.statedLevel == diskOverflowing && r.commit < r.log.lastIndex() && r.now-p.disk.waitTick >= r.config.ElectionTicks
+		if isBlocked && !r.canMajorityStoreBatch() && r.canWinWithoutLeader(p) {
+			r.send(Message{Kind: MessageTimeoutNow, To: p.id})
+			return
+		}
+	}
+}
+
+// canMajorityStoreBatch counts failed voters too. It omits an exhausted follower that needs segments, which receives no batch to drop.
+func (r *Replica) canMajorityStoreBatch() bool {
+	return r.hasQuorumOfFollowers(r.Membership(), func(p *progress) bool {
+		return p.disk.statedLevel < DiskExhausted || p.disk.statedLevel == DiskExhausted && p.state < stateSealing
 	})
+}
+
+// canWinWithoutLeader reports whether candidate and the followers whose logs are no longer than its own are a working majority.
+func (r *Replica) canWinWithoutLeader(candidate *progress) bool {
+	membership := r.Membership()
+	grantsVote := func(id topology.ReplicaID) bool {
+		p := r.findFollower(id)
+		return p != nil && r.isActive(p) && !p.isRecovering && p.match <= candidate.match
+	}
+	return membership.IsVoter(candidate.id) && grantsVote(candidate.id) && membership.HasQuorum(grantsVote)
 }
 
 // SumUnappliedBytes returns the size of the entries that are in the log and not yet in a memtable.

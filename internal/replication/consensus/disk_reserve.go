@@ -65,7 +65,7 @@ type followerDisk struct {
 	waitTick uint64
 }
 
-// recordDiskLevel pauses an exhausted follower, unless commits have stopped without it and it will accept the next batch.
+// recordDiskLevel pauses an exhausted follower, unless commits have stopped without it and it can store the next batch.
 // A longer pause would block the elections and the deletion behind that batch. Of several such followers, the most advanced resumes first.
 func (r *Replica) recordDiskLevel(p *progress, level DiskLevel) {
 	disk := &p.disk
@@ -87,8 +87,7 @@ func (r *Replica) recordDiskLevel(p *progress, level DiskLevel) {
 	if level == DiskExhausted && r.expectsCommitWithout(p) {
 		timeoutTicks *= slowCommitFactor
 	}
-	dropsNextBatch := disk.statedLevel == diskOverflowing && !r.overridesDiskLimit(p)
-	disk.isPaused = level == DiskExhausted && (r.now-disk.waitTick < timeoutTicks || dropsNextBatch || !r.Membership().IsVoter(p.id))
+	disk.isPaused = level == DiskExhausted && (r.now-disk.waitTick < timeoutTicks || disk.statedLevel == diskOverflowing || !r.Membership().IsVoter(p.id))
 }
 
 // expectsCommitWithout reports whether a majority without excluded works, and receives the first uncommitted entry.

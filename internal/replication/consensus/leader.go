@@ -162,6 +162,7 @@ func (r *Replica) tickLeader() {
 			follower.currentSince = r.now
 		}
 	}
+	r.abandonDroppedBatch()
 	if !r.hasActiveMajority(r.Membership(), 0) {
 		r.StepDown()
 	}

@@ -12,7 +12,7 @@ type MessageKind uint8
 
 // Message kinds. The values are part of the wire format.
 const (
-	// MessageAppend carries Entries after Position, Commit and Epoch. Flag means that the follower must drop none for lack of disk space.
+	// MessageAppend carries Entries after Position, Commit and Epoch.
 	MessageAppend MessageKind = iota
 	// MessageAppendResponse acknowledges the durable prefix through Position.Index,
 	// or with Flag rejects the append and suggests that index. It echoes Epoch.

@@ -170,7 +170,7 @@ func (r *Replica) sendEntries(p *progress) {
 	p.next = last + 1
 	r.send(Message{
 		Kind: MessageAppend, To: p.id, Epoch: p.epoch, Commit: r.buildCommitNotice(p),
-		Position: r.log.position(previous), Entries: r.log.slice(previous, last), Flag: r.overridesDiskLimit(p),
+		Position: r.log.position(previous), Entries: r.log.slice(previous, last),
 	})
 }
 

@@ -179,6 +179,9 @@ func TestBatchThatBothFollowersDropBlocksNoDeletion(t *testing.T) {
 		t.Fatal("the batch is committed at once, expected both followers to drop it")
 	}
 	m.runHeartbeats(40)
+	if batch.Outcome == Committed || !strings.Contains(batch.Reason, diskReserveRefusal) {
+		t.Fatalf("the batch has outcome %d with reason %q, expected a refusal, since no follower can flush it", batch.Outcome, batch.Reason)
+	}
 	deletion := &Write{Parts: []Part{{Shard: remoteShard, Command: encodeTestDeletion(t, row.AllTime)}}, Done: func() {}}
 	m.nodes[originNode].StartWrite(deletion)
 	m.runHeartbeats(20)
