@@ -165,7 +165,7 @@ they and its peers together can exceed its space for one heartbeat, by two third
 |---|---|
 | The follower decides | Only it knows what all leaders have sent. A second credit would need a field, and a share for each leader that one large batch exceeds |
 | It states level 3 for that replica while the batch does not fit | The leader would otherwise send the batch again with each heartbeat |
-| The leader overrides the limit, by the append's flag, if no majority can store the batch even with its failed voters | Waiting then [ends only with a deletion](bugs/dropped-batch-blocked-deletions.md), which is behind that batch. A waiting deletion cannot be the trigger: it is proposed only once earlier writes are applied |
+| If no majority can store the batch even with its failed voters, the leader makes a follower without it campaign | Waiting then [ends only with a deletion](bugs/dropped-batch-blocked-deletions.md), which is behind that batch. Sending it anyway [filled disks](bugs/override-of-the-disk-limit-filled-a-disk.md). A waiting deletion cannot be the trigger: it is proposed only once earlier writes are applied |
 | Unapplied entries count | A measurement sees their log frames, but no memtable yet |
 | Up to 64 KiB of batches in an append always pass, as does the metadata group | A small batch that was accepted just before another program filled the disk must not block a deletion |
 
@@ -175,4 +175,4 @@ Before, 8 of 9 runs with 4 or 8 MB ended with 0 bytes free and a flush that fail
 **Cost.** One division per received append, which was not timed. A shard whose next batch does not fit on the only remaining follower commits nothing until the failed node returns or space is freed, not even a deletion.
 If its leader is new, it serves no leader reads either. Before, such a batch could still commit if it fitted into the log alone.
 
-**What remains.** Appends of up to 64 KiB are not limited, nor is any before format version 7, or one that overrides the limit. The last can still fill the disks of two followers that both lack the space.
+**What remains.** Appends of up to 64 KiB are not limited, nor is any before format version 7. In a group of two voters, no follower can win without the leader, so a dropped batch waits for space.

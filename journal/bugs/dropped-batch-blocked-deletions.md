@@ -6,11 +6,11 @@
 
 **Cause.** Both followers dropped the batch, although their ballast could hold it. The leader paused both without a timeout, and the deletion waited for that batch.
 
-**Fix.** The leader waits only while a majority, failed voters included, may still store the batch. Otherwise it [overrides the limit](../disk-space.md#a-follower-drops-the-batches-that-it-cannot-flush). That costs one comparison per sent append, which was not timed.
+**Fix.** The leader waits only while a majority, failed voters included, may still store the batch. Otherwise [an election truncates the batch](override-of-the-disk-limit-filled-a-disk.md).
 
 **Test.** `TestBatchThatBothFollowersDropBlocksNoDeletion`.
 
-**Result.** Failed runs on three processes, with ext4 loop disks of 40, 64 and 40 MiB, one shard, and 12 clients with batches of up to 8 MB:
+**First attempt.** The leader overrode the limit, by a flag of the append (62c6b691). Failed runs on three processes, with ext4 loop disks of 40, 64 and 40 MiB, one shard, and 12 clients with batches of up to 8 MB:
 
 | Load | Without the limit | With the limit | With the override |
 |---|---|---|---|
@@ -18,5 +18,4 @@
 | The same while each node stalls for 3 s: the deletion fails or times out | 1 of 15 | 7 of 12 | 2 of 25 |
 | The same: the deletion works, but the cluster stays degraded | 3 of 15 | Not counted | 4 of 25 |
 
-**What remains.** An overriding append is not limited to what the log can hold. A batch of 4 MB that exceeds the ballast of both followers makes their log writes fail, and blocks deletions as it did without the limit.
-The cause of the two failed deletions with stalls was not examined. Not tried: the leader steps down, so that the followers truncate the batch. A restart of the leader ended 7 of 7 blockages before the override.
+The cause of the two failed deletions with stalls was not examined. The override was removed, because the batch could then fill a follower's disk.
