@@ -277,7 +277,6 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Queries = query.NewService(query.Config{
 		Router: n.Router, Node: id, Engine: n.Engine, Transport: n.transport,
 		Placement: findShardNodes, Now: n.clock.Now,
-		IsIsolated: func() bool { return n.Engine.LoadStalls().IsIsolated },
 		IsMoveTarget: func(shard topology.ShardID) bool {
 			group := n.Agent.Map().Group(shard)
 			return group != nil && group.Move.Add.Node() == id

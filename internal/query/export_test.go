@@ -20,11 +20,6 @@ func (s *Service) SetMoveTarget(target topology.ShardID) {
 	s.dispatcher.Config.IsMoveTarget = func(shard topology.ShardID) bool { return shard == target }
 }
 
-// SetIsolationSignal must precede the first query.
-func (s *Service) SetIsolationSignal(isIsolated func() bool) {
-	s.dispatcher.Config.IsIsolated = isIsolated
-}
-
 // ExhaustMemory charges all that running queries may use, until release is called.
 func (s *Service) ExhaustMemory() (release func()) {
 	buffers := &resources.BufferCharge{Account: s.budget.OpenAccount(&plan.Plan{})}

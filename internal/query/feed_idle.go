@@ -93,7 +93,7 @@ func (f *feed) isPlanWithin(ctx context.Context, shards []topology.ShardID, curs
 		return false
 	}
 	router := f.service.config.Router
-	planned, err := router.PlanRead(request.Selectors, true, func() error { return nil })
+	planned, err := router.PlanRead(request.Selectors, true, func() {})
 	if router.DirectoryEpoch() > cursorEpoch {
 		planned = router.PlanAllShards()
 	}

@@ -46,7 +46,7 @@ type hidingRouter struct {
 	fixture *idleFixture
 }
 
-func (r hidingRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func() error) (directory.ReadPlan, error) {
+func (r hidingRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error) {
 	if beforePlan := r.fixture.beforePlan.Load(); beforePlan != nil {
 		(*beforePlan)()
 	}

@@ -28,7 +28,7 @@ type fixedRouter struct {
 
 func (r *fixedRouter) DirectoryEpoch() sharding.DirectoryEpoch { return r.epoch }
 
-func (r *fixedRouter) PlanRead([][]*labels.Matcher, bool, func() error) (directory.ReadPlan, error) {
+func (r *fixedRouter) PlanRead([][]*labels.Matcher, bool, func()) (directory.ReadPlan, error) {
 	return directory.ReadPlan{Shards: r.shards}, nil
 }
 

@@ -28,7 +28,7 @@ type blockedRouter struct {
 	done <-chan struct{}
 }
 
-func (r blockedRouter) PlanRead([][]*labels.Matcher, bool, func() error) (directory.ReadPlan, error) {
+func (r blockedRouter) PlanRead([][]*labels.Matcher, bool, func()) (directory.ReadPlan, error) {
 	<-r.done
 	return directory.ReadPlan{}, nil
 }

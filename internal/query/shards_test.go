@@ -26,7 +26,7 @@ type conditionalRouter struct {
 	isRefuted *atomic.Bool
 }
 
-func (r conditionalRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func() error) (directory.ReadPlan, error) {
+func (r conditionalRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error) {
 	plan, err := r.Router.PlanRead(selectors, isLinearizable, beforeWait)
 	if !r.isRefuted.Load() {
 		plan.Conditions = []directory.Condition{{Shard: 1}}

@@ -25,8 +25,8 @@ type slowRouter struct {
 	lookupDuration time.Duration
 }
 
-func (r slowRouter) PlanRead(_ [][]*labels.Matcher, _ bool, beforeWait func() error) (directory.ReadPlan, error) {
-	_ = beforeWait()
+func (r slowRouter) PlanRead(_ [][]*labels.Matcher, _ bool, beforeWait func()) (directory.ReadPlan, error) {
+	beforeWait()
 	time.Sleep(r.lookupDuration)
 	return directory.ReadPlan{}, context.DeadlineExceeded
 }
@@ -82,8 +82,8 @@ type burstRouter struct {
 	isAnswered chan struct{}
 }
 
-func (r burstRouter) PlanRead(_ [][]*labels.Matcher, _ bool, beforeWait func() error) (directory.ReadPlan, error) {
-	_ = beforeWait()
+func (r burstRouter) PlanRead(_ [][]*labels.Matcher, _ bool, beforeWait func()) (directory.ReadPlan, error) {
+	beforeWait()
 	<-r.isAnswered
 	return directory.ReadPlan{}, context.DeadlineExceeded
 }

@@ -320,7 +320,7 @@ func (r *directoryRun) readAndCheck(f *frontend, name, value string) (isAnswered
 	callTime := r.now
 	selectors := buildSelector(name, value)
 	for range 3 {
-		plan, err := f.router.PlanRead(selectors, true, func() error { return nil })
+		plan, err := f.router.PlanRead(selectors, true, func() {})
 		if err != nil {
 			return false
 		}

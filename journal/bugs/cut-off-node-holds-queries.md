@@ -1,4 +1,6 @@
-# A node that is cut off held each query for up to 11 s
+# A node that is cut off holds each query for up to 11 s
+
+This bug is open. Its fix, 13b7c1be, [was undone](#why-it-was-undone).
 
 **Found by** a run on 486 machines, in which one zone was cut off from the other nodes, but not from the clients, for 20 s.
 The held queries used up the dashboards' connections, so the median of all panels rose from 10 ms to 6 s. Many ended as "too many queries".
@@ -15,7 +17,7 @@ a query that time failed fast, so a node paid once for each shard, and follower 
 | Mark all shards as leaderless | It misses the directory and follower reads, and refuses queries during the elections after the repair |
 | Consult the signal after a failure, and record the result in the health table | Chosen. Each query lists that table already, and a node whose queries succeed refuses none |
 
-**Fix.** `fanout/isolation.go`, which every query interface passes. An isolated node answers 503, "use another node":
+**The attempt.** In `fanout/isolation.go`, which every query interface passed, an isolated node answered 503, "use another node":
 
 - A leader read ends at its first failure. Later ones are refused before any lookup or call.
 - A follower read of a shard without a local replica asks each replica once, since one may be in the node's zone. If none answers, that shard's follower reads are refused for 30 s.
@@ -44,4 +46,18 @@ A query with a cached plan takes no further lock, and `BenchmarkFarmPanel` shows
 **Left.** The queries of the first 5 s still wait, and so does the first one on an idle node. A lookup that has begun keeps its deadline, and follower reads still wait for the directory.
 A replica that returns without ending the isolation serves that node's follower reads only after up to 30 s.
 
-**Tests.** `TestIsolatedNodeRefusesQueriesOfEveryInterface`, those of `internal/query/isolation_test.go`, and `TestIncompleteFramesOnASlowLinkPreventIsolation`.
+## Why it was undone
+
+An independent model found no wrong answer in 184,801 operations, but reads that used to succeed now failed:
+
+| Case | Answered before | With the fix |
+|---|---|---|
+| Follower reads in a cut-off zone, after one of its nodes paused for 4 s | 56 of 56 | 19 |
+| InfluxQL answers that had begun before an outage of 6 s | 6 of 6 | 0 |
+| Leader reads of one turbine on a node with blocked inbound connections | 60 of 60 | 25 |
+| Leader reads during repeated outages of 5 s | 60 of 60 | 22 |
+
+The first breaks the promise of follower reads, whereas the old bug only delays a failure, and clients that are routed by `/ready` avoid it. A further attempt should admit one probing query per second, and track the delivery per request.
+Only the counting of incomplete frames as contact stays.
+
+**Tests.** `TestKnownIssueIsolatedNodeHoldsQueries`, `TestIncompleteFramesOnASlowLinkPreventIsolation`.

@@ -23,7 +23,7 @@ A client whose next URLs were in that zone waited for up to 33 s, and 30 of 41 m
 **Fix.** A node is isolated once no leader of any shard, and no majority of any shard's replicas, has answered it for 4 s (`routing/isolation.go`).
 Replicas answer during an election, and the nodes of one zone are no majority. After 1 s without such contact the node queries one shard per tick, with or without writes, so silence is evidence and a repair is noticed.
 A node without replicas searches only after a request has lacked a leader: in the first version, idle spare nodes sent queries every second.
-The bytes of an incomplete frame count as an answer, and [queries](cut-off-node-holds-queries.md) use the same signal.
+The bytes of an incomplete frame count as an answer. [Queries](cut-off-node-holds-queries.md) do not use the signal.
 The 4 s exceed a request's timeout: a shorter outage causes no refusal that it did not cause before.
 
 An isolated node does not refuse at once. It gives each request a deadline of 0.3 s, which bounds both waits and the route requests, paces the retries, and lets a write succeed whose leader is back.

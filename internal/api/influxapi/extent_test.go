@@ -22,7 +22,7 @@ type growingRouter struct {
 	planCount *atomic.Int64
 }
 
-func (r growingRouter) PlanRead([][]*labels.Matcher, bool, func() error) (directory.ReadPlan, error) {
+func (r growingRouter) PlanRead([][]*labels.Matcher, bool, func()) (directory.ReadPlan, error) {
 	return directory.ReadPlan{Shards: sharding.ListShards(int(r.planCount.Add(1)))}, nil
 }
 
@@ -68,7 +68,7 @@ type recordingRouter struct {
 	plansAllTurbines *atomic.Bool
 }
 
-func (r recordingRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func() error) (directory.ReadPlan, error) {
+func (r recordingRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error) {
 	for _, selector := range selectors {
 		if !slices.ContainsFunc(selector, func(matcher *labels.Matcher) bool {
 			return matcher.Name == "turbine" && matcher.Type == labels.MatchEqual

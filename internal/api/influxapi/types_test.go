@@ -46,7 +46,7 @@ type countingRouter struct {
 	planCount *atomic.Int64
 }
 
-func (r countingRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func() error) (directory.ReadPlan, error) {
+func (r countingRouter) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error) {
 	r.planCount.Add(1)
 	return r.Router.PlanRead(selectors, isLinearizable, beforeWait)
 }

@@ -68,16 +68,13 @@ func (r *Router) PlanAllShards() ReadPlan {
 // Without the directory it returns all shards, which is always right. A large cluster first waits for a scan, which finds
 // the known turbines: otherwise one election connects every node to every other (journal/scale-with-dashboards.md).
 // It returns an error only if the directory is too slow to answer or to fail. It calls beforeWait, at most once, unless the cache suffices.
-// An error of beforeWait counts as that of the directory, which is then not asked.
-func (r *Router) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func() error) (ReadPlan, error) {
+func (r *Router) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (ReadPlan, error) {
 	plan, err := r.planSelectors(selectors, func(request *lookupRequest) (*lookupReply, error) {
 		reply, missing := r.searchCache(request)
 		if missing.countKeys() == 0 {
 			return reply, nil
 		}
-		if err := beforeWait(); err != nil {
-			return nil, err
-		}
+		beforeWait()
 		timeout := planTimeout
 		if r.hasScanned(nil) {
 			timeout = retryInterval

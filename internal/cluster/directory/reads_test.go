@@ -116,7 +116,7 @@ func (c *fakeCluster) requirePlan(t *testing.T, node topology.NodeID, turbineInd
 		expected = []topology.ShardID{known.Shard}
 	}
 	selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "turbine", fmt.Sprint("t", turbineIndex))}}
-	plan, err := c.findServer(node).router.PlanRead(selectors, true, func() error { return nil })
+	plan, err := c.findServer(node).router.PlanRead(selectors, true, func() {})
 	if err != nil || !slices.Equal(plan.Shards, expected) {
 		t.Errorf("node %d plans %d shards for turbine %d with error %v, expected %d", node, len(plan.Shards), turbineIndex, err, len(expected))
 	}

@@ -153,12 +153,7 @@ func prefersOwnReplicas(p *plan.Plan, shardCount int) bool {
 // dispatch sends one request to each node that current needs. The last runs on the calling goroutine.
 func (c *coordinator) dispatch(current attempt) {
 	nodes := c.chooseNodes(current)
-	faults := c.dispatcher.health.listFaults(faultDamage, faultIsolated)
-	if len(faults) > 0 && current.failureCount == 0 && c.plan.Consistency != plan.ConsistencyLeader &&
-		c.failQuery(c.dispatcher.checkIsolation(c.ctx, faults, c.plan.Consistency, current.Shards)) != nil {
-		return
-	}
-	c.bypassDamagedReplicas(current, nodes, faults)
+	c.bypassDamagedReplicas(current, nodes)
 	shardsByNode := map[topology.NodeID][]topology.ShardID{}
 	for index, shard := range current.Shards {
 		node := cmp.Or(c.session.findBoundNode(shard), nodes[index])
@@ -209,9 +204,6 @@ func (c *coordinator) retry(failed attempt, cause error) {
 	failed.failureCount++
 	if index := c.session.findBoundShard(failed.Shards); index >= 0 && failed.failureCount >= maxBoundAttempts {
 		c.cancel(fmt.Errorf("%w: shard %d: %s", plan.ErrSnapshotLost, failed.Shards[index], cause.Error()))
-		return
-	}
-	if c.failQuery(c.checkIsolatedRetry(failed)) != nil {
 		return
 	}
 	if failed.failureCount == 1 {

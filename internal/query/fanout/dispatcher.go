@@ -31,9 +31,7 @@ type Config struct {
 	Placement func(shard topology.ShardID) []topology.NodeID
 	// IsMoveTarget reports whether a move in progress adds this node to shard. It may be nil.
 	IsMoveTarget func(shard topology.ShardID) bool
-	// IsIsolated returns replica.Stalls.IsIsolated. It may be nil.
-	IsIsolated func() bool
-	Queue      *admission.Queue
+	Queue        *admission.Queue
 	// Memory is the node's budget. One query may use half of the class memory.Queries.
 	Memory     *memory.Budget
 	Registerer prometheus.Registerer   // May be nil.
@@ -58,7 +56,7 @@ type Transport interface {
 type Router interface {
 	Layout() sharding.Layout
 	DirectoryEpoch() sharding.DirectoryEpoch
-	PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func() error) (directory.ReadPlan, error)
+	PlanRead(selectors [][]*labels.Matcher, isLinearizable bool, beforeWait func()) (directory.ReadPlan, error)
 	PlanAllShards() directory.ReadPlan
 	DiscardCondition(failed directory.Condition)
 	ListCurrentShards(selectors [][]*labels.Matcher) []topology.ShardID

@@ -19,8 +19,6 @@ const (
 	damageAvoidance = 30 * time.Second
 	// leaderlessLifetime is that of a shard without a leader, from the last query that it has failed.
 	leaderlessLifetime = 30 * time.Second
-	// isolationLifetime is that of a faultIsolated, unless the isolation ends sooner.
-	isolationLifetime = 30 * time.Second
 )
 
 type faultKind uint8
@@ -29,7 +27,6 @@ const (
 	faultNode       faultKind = iota // The node gets only the reads that need it.
 	faultDamage                      // The other replicas of the shard are asked before that of the node.
 	faultLeaderless                  // Leader reads of the shard fail without retries.
-	faultIsolated                    // While the node is isolated, leader reads and the follower reads of the shard are refused.
 )
 
 // fault is a key of the health table. A field that its kind does not use is zero.
@@ -65,14 +62,14 @@ func (h *healthTable) removeFault(ended fault) {
 	delete(h.endTimes, ended)
 }
 
-// listFaults returns the current faults of the given kinds, and removes the expired ones of all kinds.
-func (h *healthTable) listFaults(kinds ...faultKind) (faults []fault) {
+// listFaults returns the current faults of one kind, and removes the expired ones of all kinds.
+func (h *healthTable) listFaults(kind faultKind) (faults []fault) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for current, endTime := range h.endTimes {
 		if time.Now().After(endTime) {
 			delete(h.endTimes, current)
-		} else if slices.Contains(kinds, current.kind) {
+		} else if current.kind == kind {
 			faults = append(faults, current)
 		}
 	}

@@ -58,18 +58,9 @@ func (d *Dispatcher) removeRecoveredShards(ctx context.Context, shards []topolog
 	return remaining
 }
 
-// checkLeaderlessShards returns an error if one of shards has been leaderless, and still is, or if the node is isolated.
+// checkLeaderlessShards returns an error if one of shards has been leaderless, and still is.
 func (d *Dispatcher) checkLeaderlessShards(ctx context.Context, shards []topology.ShardID) error {
-	faults := d.health.listFaults(faultLeaderless, faultIsolated)
-	if err := d.checkIsolation(ctx, faults, plan.ConsistencyLeader, shards); err != nil {
-		return err
-	}
-	var suspected []topology.ShardID
-	for _, found := range faults {
-		if found.kind == faultLeaderless && slices.Contains(shards, found.shard) {
-			suspected = append(suspected, found.shard)
-		}
-	}
+	suspected := slices.DeleteFunc(d.ListLeaderlessShards(), func(shard topology.ShardID) bool { return !slices.Contains(shards, shard) })
 	remaining := d.removeRecoveredShards(ctx, suspected, leaderlessSearchTimeout)
 	if len(remaining) == 0 {
 		return nil

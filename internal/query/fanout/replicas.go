@@ -82,13 +82,11 @@ func (d *Dispatcher) spreadOverReplicas(shards []topology.ShardID) []topology.No
 
 // bypassDamagedReplicas replaces the damaged ones among nodes, which were chosen for the shards of current, by other replicas.
 // A linearizable read stays so: a follower confirms it with the leader, or refuses it.
-func (c *coordinator) bypassDamagedReplicas(current attempt, nodes []topology.NodeID, faults []fault) {
+func (c *coordinator) bypassDamagedReplicas(current attempt, nodes []topology.NodeID) {
 	d := c.dispatcher
 	damaged := map[topology.NodeID][]topology.ShardID{}
-	for _, found := range faults {
-		if found.kind == faultDamage {
-			damaged[found.node] = append(damaged[found.node], found.shard)
-		}
+	for _, found := range d.health.listFaults(faultDamage) {
+		damaged[found.node] = append(damaged[found.node], found.shard)
 	}
 	if len(damaged) == 0 || current.failureCount%bypassCycle == bypassCycle-1 || current.fallbackCount > 0 {
 		return

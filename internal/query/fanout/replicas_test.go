@@ -42,8 +42,7 @@ func TestBypassDependsOnTheDamagedShards(t *testing.T) {
 			c.dispatcher.health.recordFailure(node, errPeerSilent)
 		}
 		actual := nodeList{1, 2, 3, 1}
-		c.bypassDamagedReplicas(attempt{Assignment: plan.Assignment{Shards: []topology.ShardID{0, 1, 2, 3}, Linearizable: true}, failureCount: test.failureCount}, actual,
-			c.dispatcher.health.listFaults(faultDamage))
+		c.bypassDamagedReplicas(attempt{Assignment: plan.Assignment{Shards: []topology.ShardID{0, 1, 2, 3}, Linearizable: true}, failureCount: test.failureCount}, actual)
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: the shards go to the nodes %v, expected %v", name, actual, test.expected)
 		}

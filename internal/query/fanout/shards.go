@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/directory"
-	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
 	"github.com/juniper-grid/sensorlog/internal/query/pages"
 	"github.com/juniper-grid/sensorlog/internal/query/plan"
 	"github.com/juniper-grid/sensorlog/internal/sys/runqueue"
@@ -79,16 +78,7 @@ func (d *Dispatcher) planRead(ctx context.Context, p *plan.Plan, selectors [][]*
 				err = plan.ReportPanic(recovered)
 			}
 		}()
-		beforeWait := func() error {
-			if err := d.checkIsolation(ctx, d.health.listFaults(faultIsolated), p.Consistency, nil); err != nil {
-				return err
-			}
-			resume = suspendAdmission(ctx)
-			return nil
-		}
-		if visited, err = d.Config.Router.PlanRead(selectors, isLinearizable, beforeWait); err != nil && d.isIsolated() {
-			err = d.recordIsolation(topology.MetadataShard)
-		} else if err != nil {
+		if visited, err = d.Config.Router.PlanRead(selectors, isLinearizable, func() { resume = suspendAdmission(ctx) }); err != nil {
 			err = fmt.Errorf("%w: %w", plan.ErrUnavailable, err)
 		} else if p.Feed != nil && d.Config.Router.DirectoryEpoch() > p.Feed.DirectoryEpoch {
 			// A rebuild forgets the shards of deleted series, whose readings the subscriber may have received after its cursor.

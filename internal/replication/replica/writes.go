@@ -83,9 +83,6 @@ func (h *Host) FinishedWriteBytes() int64 { return h.router.FinishedBytes() }
 // Stalls describes the shards that answer no write of this node.
 type Stalls = routing.Stalls
 
-// IsolationReason is the message for a refusal while Stalls.IsIsolated.
-const IsolationReason = routing.IsolationReason
-
 // LoadStalls returns them as of the last tick. It may be called concurrently with the other methods.
 func (h *Host) LoadStalls() Stalls { return h.router.LoadStalls() }
 

@@ -22,8 +22,7 @@ const (
 	isolatedWriteTicks = 8
 )
 
-// IsolationReason is the message with which an isolated node refuses a write or a query.
-const IsolationReason = "this node reaches no leader, and no majority of any shard; use another node"
+const isolationReason = "this node reaches no leader, and no majority of any shard; use another node"
 
 // contactSearch is the state of the search for any shard that this node reaches.
 type contactSearch struct {
@@ -86,7 +85,7 @@ func (r *Router) refuseIsolatedBatch(write *Write) {
 	}
 	for index := 0; index < len(write.proposals) && write.pendingCount > 0; index++ {
 		if p := &write.proposals[index]; !p.isDone {
-			r.refuse(p, frame.Rejected, IsolationReason)
+			r.refuse(p, frame.Rejected, isolationReason)
 		}
 	}
 }
