@@ -21,8 +21,11 @@ The new leader truncates the batch, and checks the resent one like any other. Th
 
 | Disks, MiB | Shards | With the override | With the election |
 |---|---|---|---|
-| 64, 96, 64 | 12 | 1 of 40 | 0 of 125 (17) |
+| 64, 96, 64 | 12 | 3 of 76 | 0 of 164 (19) |
+| The same, with a power loss of the large node | 12 | Not run | 0 of 21 (6) |
 | 40, 64, 40 | 1 | Not run | 0 of 42 (13) |
+
+Twelve further trials with a power loss or stalls compared all readings with a model, and passed. Eleven of them logged a transient lack of space, whose cause was not examined.
 
 **Cost.** One comparison per follower and heartbeat, which was not timed, and an election for each such batch. Its writer gets an unknown outcome, although the batch is not stored.
 
