@@ -13,6 +13,9 @@ var answerMutants = []mutant{
 	{"answer ignores the floor in the lookback of a condition", equivalenceTest, false, []substitution{
 		{"query/aggregate/sensors.go", "closest[index].Selection, times, int64(j.aggregation.MaxGap))", "closest[index].Selection, times, 0)"},
 	}},
+	{"answer ignores the floor in the lookback of a moved sensor", "api/httpapi.TestMovedSensorIsRefusedIfItsLookbackHasExpired", false, []substitution{
+		{"query/aggregate/sensors.go", "active[0].Selection, times, int64(j.aggregation.MaxGap))", "active[0].Selection, times, 0)"},
+	}},
 	{"answer ignores expired events", equivalenceTest, false, []substitution{
 		{"query/aggregate/events.go", "CheckReadingsRetained(c.floors, starts)", "CheckReadingsRetained(c.floors, segment.Intersect(starts, c.plan.Range))"},
 	}},
