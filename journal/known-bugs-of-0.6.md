@@ -9,6 +9,7 @@ Another took each verdict from the present journal, documents and tests, and rep
 | Partly fixed, open | A `TestKnownIssue…` test that is expected to fail, or "no test". "Asserted by" names a passing test of the unchanged behavior |
 | No fix possible | A link to the argument |
 | No broken promise | The document that states the behavior |
+| As strict, weaker | For a loosened test, [a third model's comparison](loosened-tests.md) with its earlier form |
 | Not reproduced, not checked | What is known |
 
 Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) does not settle it: it counts as open unless an argument rules out a fix.
@@ -49,7 +50,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | `import` stores a cut last row | Partly fixed | `TestLastCellIsRejectedOnlyIfItsColumnShowsACut`. `TestKnownIssueCutCellWithoutEvidenceIsStored` |
 | A resumed `import` omits deleted readings, and an import overwrites a concurrent write | Partly fixed | `TestResumedOverwritingWithoutReadAccessReportsNoSuccess`, `TestImportKeepsAWriteThatFollowsItsComparison`. `TestKnownIssueImportOverwritesAWriteBeforeItsBatchArrives` |
 | Sums are exact only to 1e-10 of their terms' magnitudes | No broken promise | That has been [the promise](sum-tolerance.md) since 0.6.0 weakened it: `TestSumsAndIntegralsAreWithinTheTolerance` |
-| PromQL rounds windows below the floor, and `silent_for` overlooks expired strings beside a number | Open | `TestKnownIssueSilentSeriesIncludeOneWhoseLastStringHasExpired`. The rounding [has a warning](promql-below-the-floor.md), and breaks no promise |
+| PromQL rounds windows below the floor, and `silent_for` overlooks expired strings beside a number | Open | `TestKnownIssueSilentSeriesIncludeOneWhoseLastStringHasExpired`; [the daily rollups cannot decide it](bugs/silent-for.md). The rounding [has a warning](promql-below-the-floor.md), and breaks no promise |
 | InfluxQL differs for a double-quoted unknown name, and for a numeric function of a string | No broken promise | Both are [listed differences](../docs/reference/influxql.md) |
 | The newest mean of the console's fleet chart jumps | Fixed | `TestConsoleDefaultsDoNotMislead` |
 
@@ -72,7 +73,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | Retries halve the goodput after a burst | Partly fixed | `TestRetryingClientsAreRefusedAsRarelyAsTheTimeoutAllows`. [Larger bursts, or a base load near the capacity](retry-avalanche.md#the-absolute-rates-again), still do; no test |
 | CPU-starved nodes that start into full load acknowledge little | Open | `TestKnownIssueQueriesIgnoreLateWritesBesideAFastMedian` shows one cause |
 | `tiering run` on young data overloads the cluster | Partly fixed | `TestRunUploadsOnlyWhatWasDueAtItsStart`. It still takes [the idle cores for seconds](tiering.md#the-cost-of-tiering-run); no test |
-| A follower with too little space for its lag blocks its shard | Open | `TestKnownIssueLaggingFullFollowerBlocksADeletion` |
+| A follower with too little space for its lag blocks its shard | Open | `TestKnownIssueLaggingFullFollowerBlocksADeletion`, `TestKnownIssueBatchInFlightToAFullFollowerBlocksADeletion` |
 | Batches fill a disk beyond its reserve | Partly fixed | `TestBurstLeavesTheSpaceForABackupAndADeletion`. A follower that the shard needs [can still fill](disk-space.md#batches-reserve-their-space): `TestKnownIssueSmallAppendsFillTheDiskOfANeededFollower` |
 | A floor frees nothing on a disk past its margin, and a quarantine reserves no space | Open | `TestKnownIssueFloorWithinASegmentFreesNothingPastTheMargin`, `TestKnownIssueFloorFreesNothingWhileAFlushDoesNotFit`. The quarantine has no test |
 | Full disks leave a shard without a leader, and block backups | Partly fixed | `TestBackupOfAFullDiskHoldsTheMemtables`, `TestBallastNeedsNoFallocate`. `TestKnownIssueSecondDiskFillsDuringAHandover` |
@@ -83,7 +84,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | The token log, dropped definitions, batch records and rollups grow without bound | Open | `TestKnownIssueExpiredScopedTokensAccumulate`, `TestKnownIssueDefinitionsOfDeletedSeriesAccumulate`, `TestKnownIssueBatchIDsAccumulateUntilTheRollupsFloor`, `TestKnownIssueFinalRollupsAreNotTiered`. Batch records now last until the rollups floor [without `--keep` too](bugs/retry-answers.md) |
 | Overload moves leaders, delays answers and prevents joins | Open | No test. Bursts [moved fewer leaders](slow-nodes.md#overload-after-the-rules-for-slow-votes-flushes-and-links) |
 | A slow leader stays without writes, or with slow frames | Open | `TestKnownIssueSlowLeaderOfAShardWithoutWritesStays`, `TestKnownIssueSlowLeaderWithSlowFramesStays` |
-| One leader assigns all new turbines | Partly fixed | The delay fell [from 4.5 to 1.3 s](../docs/scale.md#486-machines), on more machines; no test |
+| One leader assigns all new turbines | Partly fixed | The delay fell from 4.5 s to [between 1.3 and 2.8 s](../docs/scale.md#486-machines), on more machines. [One run in three](five-hundred-machines.md#is-the-first-second-slower) exceeded 6 s, probably through broken links; no test |
 | A forced recovery needs the node of a failed disk to be stopped | Partly fixed | `TestForcedRecoveryListsAShardBesideARunningNodeWithADiskError`. `TestKnownIssueForcedRecoveryOmitsAShardBesideARunningNodeWithAFullDisk` |
 | New groups wait for a dead founder | Open | `TestKnownIssueAddedShardWaitsForADeadFounder`, and the same for new and restored groups. A founding by a majority [was unsafe](first-election.md) |
 | A repeated import of unsorted rows takes quadratic time | Fixed | `TestComparisonOfUnsortedRowsReadsTheStoredRangeTwice` |
@@ -99,7 +100,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | A follower read on a recovering node needs a leader | Open | No test; asserted by `TestFollowerReadOnARecoveringNodeWaitsForALeader` |
 | Expired series that return exceed the series limit | Open | No test; asserted by `TestExpiredSeriesReturnPastTheLimit` |
 | A TLS connection past the limit gets no 503 | Open | No test; asserted by `TestTLSConnectionPastTheLimitIsClosedBeforeItsHandshake` |
-| Answers take over 4 s, and an isolated node holds writes | Partly fixed | `TestIsolatedNodeRefusesWritesQuickly`, `TestHeldRefusalLeavesTimeForTheSchedulingDelay`. `TestKnownIssuePartlyIsolatedNodeHoldsWrites`, `TestKnownIssueIsolatedNodeHoldsItsFirstWrite`. Starved nodes and large bodies have no test |
+| Answers take over 4 s, and an isolated node holds writes | Partly fixed | `TestIsolatedNodeRefusesWritesQuickly`, `TestIsolatedNodeRefusesQueriesOfEveryInterface`, `TestHeldRefusalLeavesTimeForTheSchedulingDelay`. `TestKnownIssuePartlyIsolatedNodeHoldsWrites`, `TestKnownIssueIsolatedNodeHoldsItsFirstWrite`. Starved nodes and large bodies have no test |
 | A long query fails if its snapshot is lost | No broken promise | A stated [limit](../docs/guarantees.md#promises): `TestResumedAnswerNeverMixesSnapshots`, `TestLostSnapshotRestartsTheStatementOrAbortsItsAnswer` |
 | An admin change of unknown outcome applies late | No broken promise | A stated [limit](../docs/guarantees.md#promises): `TestAbandonedChangeDoesNotUndoALaterOne`, `TestChangeWithoutPreconditionAppliesInTheOrderOfArrival` |
 | A rising floor leaves a deletion on some shards only | Partly fixed | `TestFloorDoesNotOvertakeAQueuedDeletion`. `TestKnownIssueDeletionThatAShardMissesBeforeTheFloorRises` |
@@ -113,18 +114,18 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 
 | Bug | Verdict | Evidence |
 |---|---|---|
-| The churn workload omitted some retries, and repeats a 409 | Partly fixed | `TestRandomFaultsWithChurn` again retries every batch, and requires 204. It still repeats the 409 of concurrent retention changes, which the guarantees allow |
-| The independent checker was relaxed for feeds, restores and retries | Not checked | That checker is not in this repository. The [restored state](bugs/backup-spans-changes.md) and the [revived readings](bugs/retry-answers.md) were bugs, and are fixed |
-| The test of tiering to a bucket tolerates small downloads | Open | `TestTieringToBucket` is unchanged |
-| The dashboards' last comparison runs on a quiet cluster | Partly fixed | `test/system/dashboard_test.go` again compares each kind of query under load. Only their repetition on every node follows the other workloads |
-| A backup in the upgrade test once exceeded 90 s | Not checked | [The cause](ci.md) is still unproved |
-| Several tests got longer or repeated waits | Not checked | |
-| Tests of open bugs were rewritten to assert the behavior | Partly fixed | Of the limits above, the forced recovery beside a failed disk has a fix and an expected-to-fail test. Expired series, follower reads and the TLS refusal have neither |
-| Five loosened tests were restored | Not checked | They were restored before 0.6.0 |
-| CI failed intermittently | Not checked | One [later race in a test](bugs/early-refusal-test-races-with-small-writes.md) was found and fixed |
-| Some checks fail on starved CPUs | Not checked | |
+| The churn workload omitted some retries, and repeats a 409 | Weaker | `TestRandomFaultsWithChurn` is stricter than before in its retries. It [misses up to three unfounded 409s](loosened-tests.md#weaker-than-before) to a change of retention |
+| The independent checker was relaxed for feeds, restores and retries | Partly fixed | The [restored state](bugs/backup-spans-changes.md) and the [revived readings](bugs/retry-answers.md) were bugs, and have tests. That checker is not in this repository, so its tolerance for reads and feeds during a change of retention was not reviewed |
+| The test of tiering to a bucket tolerates small downloads | Weaker | `TestTieringToBucket` [misses a download of under 32 KiB](loosened-tests.md#weaker-than-before). In the simulation, `TestEmptyReplicaReadsNoObject` and `TestLatestReadingsNeedNoObject` allow none |
+| The dashboards' last comparison runs on a quiet cluster | Weaker | Each kind of query is again compared under load, but [only the full query on every node](loosened-tests.md#weaker-than-before) |
+| A backup in the upgrade test once exceeded 90 s | Open | No test. The limit is 90 s again, and [the cause](ci.md#intermittent-failures) is still unproved |
+| Several tests got longer or repeated waits | Weaker | Four changes are [as strict](loosened-tests.md#as-strict-as-before): the series limit, the lease, the snapshots and the directory simulation. Five are [weaker](loosened-tests.md#weaker-than-before): the text cache, the queue's drain, full disks, the throttled node and the zones' benchmark |
+| Tests of open bugs were rewritten to assert the behavior | Partly fixed | [Of eleven](loosened-tests.md#known-issues-that-became-assertions), three bugs are fixed, one is partly fixed, and three have no possible fix. Four are unchanged, and have no expected-to-fail test |
+| Five loosened tests were restored | As strict | All five [still have their original seed, bound, timeout or case](loosened-tests.md#as-strict-as-before), and none is skipped |
+| CI failed intermittently | Partly fixed | [Five causes](ci.md#intermittent-failures-before-060) and a [later race in a test](bugs/early-refusal-test-races-with-small-writes.md) are fixed. That of one failed run is only probable; no test |
+| Some checks fail on starved CPUs | Open | No test. The bounds of 5 s for an answer and of 90 s for [regrowth](history-checker.md#failures-of-the-tests-themselves) still need [cores of their own](ci.md#design) |
 | CI skips the full-size tests, real data and Telegraf, and one open bug had a test | Partly fixed | [Most open bugs](../docs/known-issues.md) now have one. `.ci/expected-skips` still lists those tests |
-| The release check omitted TLS, full disks, upgrades and more | Not checked | Independent models have since tested several of these, and [bugs/](bugs) has their finds. The list was not compared item by item |
+| The release check omitted TLS, full disks, upgrades and more | Partly fixed | An independent model's check of histories now includes TLS, full disks (safety only), rolling upgrades, limits, the Go client, remote write and concurrent writers. It has at most five nodes, and of PromQL only selectors, sums and last values. Spin still has no restored groups |
 
 ## Leads
 
@@ -132,12 +133,12 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 |---|---|---|
 | A node with outdated settings refuses kept lines | Fixed | `TestOnlyTheFloorOfAShardRefusesRows` |
 | Such a node refuses InfluxQL on kept readings, or rounds PromQL | Fixed | [Reproduced on 0.6.0](bugs/expired-readings-changed-answers.md), and not on this version: `TestEveryWayToAnAnswerAgrees` |
-| More bugs where `--keep` lowers a floor | Partly fixed | There were: `TestFeedCoversATemporarySelector`, `TestForcedRecoveryDropsNoSelectorOfTheShards`. `TestKnownIssueLaterSelectorMissesStringsThatHaveAllExpired`, `TestKnownIssueIntactEventLogIsRefusedAfterALaterSelector` |
+| More bugs where `--keep` lowers a floor | Partly fixed | There were: `TestFeedCoversATemporarySelector`, `TestForcedRecoveryDropsNoSelectorOfTheShards`. `TestKnownIssueLaterSelectorMissesStringsThatHaveAllExpired`, `TestKnownIssueIntactEventLogIsRefusedAfterALaterSelector`, `TestKnownIssueSubscriberKeepsReadingsThatOnlySomeShardsHaveExpired`, `TestKnownIssueUnreadableObjectHoldsBatchesOfANewSelector`, `TestKnownIssueRetryReportsAConfirmedKeptRowAsExpired` |
 | A WAL append failed for space despite the reserve | Not reproduced | Its probable cause is [now bounded](disk-space.md#batches-reserve-their-space) |
 | The metadata group stayed stuck after losing its survivor | Not reproduced | An independent model tried on real processes |
 | A write between two passes of a query leaves a rounded sum | No broken promise | One pass is [within the tolerance](sum-tolerance.md) |
 | A committed entry with a malformed row is skipped | Not reproduced | [No input is known](malformed-rows.md) to commit one: `TestLeaderRefusesMalformedRows`, `TestReplicasSkipCommittedMalformedRows` |
-| Unexplained elections and latencies in four runs | Not checked | |
+| Unexplained elections and latencies in four runs | Not checked | None was isolated, and [the elections between distant zones](../docs/scale.md) were not measured again on many machines |
 | A node that is upgraded alone stays cut off from peers of 0.5.0 | Fixed | `TestNodeUpgradedAloneAdoptsTheFormatOfItsCluster` |
 
 ## Inherent limits
