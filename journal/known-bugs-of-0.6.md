@@ -100,7 +100,7 @@ Moving a bug to the [limits by design](../docs/guarantees.md#limits-by-design) d
 | A follower read on a recovering node needs a leader | Open | No test; asserted by `TestFollowerReadOnARecoveringNodeWaitsForALeader` |
 | Expired series that return exceed the series limit | Open | No test; asserted by `TestExpiredSeriesReturnPastTheLimit` |
 | A TLS connection past the limit gets no 503 | Open | No test; asserted by `TestTLSConnectionPastTheLimitIsClosedBeforeItsHandshake` |
-| Answers take over 4 s, and an isolated node holds writes | Partly fixed | `TestIsolatedNodeRefusesWritesQuickly`, `TestIsolatedNodeRefusesQueriesOfEveryInterface`, `TestHeldRefusalLeavesTimeForTheSchedulingDelay`. `TestKnownIssuePartlyIsolatedNodeHoldsWrites`, `TestKnownIssueIsolatedNodeHoldsItsFirstWrite`. Starved nodes and large bodies have no test |
+| Answers take over 4 s, and an isolated node holds writes | Partly fixed | `TestIsolatedNodeRefusesWritesQuickly`, `TestHeldRefusalLeavesTimeForTheSchedulingDelay`. `TestKnownIssuePartlyIsolatedNodeHoldsWrites`, `TestKnownIssueIsolatedNodeHoldsItsFirstWrite`, `TestKnownIssueIsolatedNodeHoldsQueries`. Starved nodes and large bodies have no test |
 | A long query fails if its snapshot is lost | No broken promise | A stated [limit](../docs/guarantees.md#promises): `TestResumedAnswerNeverMixesSnapshots`, `TestLostSnapshotRestartsTheStatementOrAbortsItsAnswer` |
 | An admin change of unknown outcome applies late | No broken promise | A stated [limit](../docs/guarantees.md#promises): `TestAbandonedChangeDoesNotUndoALaterOne`, `TestChangeWithoutPreconditionAppliesInTheOrderOfArrival` |
 | A rising floor leaves a deletion on some shards only | Partly fixed | `TestFloorDoesNotOvertakeAQueuedDeletion`. `TestKnownIssueDeletionThatAShardMissesBeforeTheFloorRises` |
