@@ -127,3 +127,38 @@ As in 0.6.0, up to an hour is omitted if the sensor and the selected series chan
 
 **Tests.** `TestSensorOfARandomTopologyIsExactOrRefused` compares 15 topologies with an exact model and with a model of 0.6.0's choice, from readings and rollups. 120 histories of each pass.
 `TestOnlyASuccessorReplacesASensorThatStoppedLongAgo`. Three cases of the earlier tests, whose ranges lie entirely within a move, expect the exact sum instead of 400.
+
+## Sensors sent on change, many sources, and components
+
+**Found by** an independent model's comparison of that rule (387f63db) with 0.6.0 and 5d66cce1. The last row was found by the random test, once it had sensors that are sent on change.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `where` on a source's own field in an alarm log with 1,000 codes took 332 ms instead of 2 for one code, and over 30 s with five conditions | Every pair of sources was examined | The closest series is used at once if it is in every selected row: 1 ms and 1.6 s, where 0.6.0 takes 2 ms and 1.3 s, on a loaded machine |
+| 0 of 720 readings after a tag's value changed, with `max_gap` and no status in the range | An empty span made every peer an owner | The owner of a held value must send in the range |
+| 575 of 1,152 readings after a tag was added | `max_gap` was ignored for a source with a selected field | It applies after the first hour, which gives 400 |
+| A range in a recent outage beside a forecast needed the object store | All history was read first | One day around the range is tried first |
+| A new inverter's status was used if it lacked a selected field, or began 2 hours before its power | It was no sibling | One selected field suffices, and so does sending it concurrently |
+| A range across a changed tag omitted the time until the new source's first status | The old source counted as a sibling | With a `max_gap` over an hour, a sibling must be concurrent in the selected field |
+
+**Cost.** With 8 or more other series of the name, up to 64 timestamps for each are compared first. With a `max_gap` over an hour and a sensor that is not in every row, each pair of siblings takes a search for concurrency.
+
+| Option | Why not |
+|---|---|
+| Skip `checkEnds` for a conflicting tag | Built. It answers a failed sensor beside another component and halves the refusals below, but silently omits the time after a change of `host` with an overlap |
+| The same, only if the two overlap for over 8 days | Built. It still turns a refusal into an omission |
+| Any concurrency within a day of the range rules out a successor | It would refuse the first day after a move with an overlap. The sensor must also resume |
+| A series without remaining data has no successor | Not built. It refuses every real move once the old source has expired |
+
+**What stays.** 0.6.0 makes the same choice in each of the wrong answers. Each case has a test that is expected to fail, in read_sensor_histories_test.go.
+
+| Case | Result | Why |
+|---|---|---|
+| Another component's series begins after the sensor has failed, or a forecast less than 8 days before | It is used. 5d66cce1 was right or refused | It has the data of a move |
+| All data of a failed sensor has expired beside a forecast | The forecast is used. 5d66cce1 refused | Nothing shows that they were concurrent |
+| A forecast has the rank of a mast that is in an outage | It is used | Series of one rank are chosen by their data in the range |
+| A tag changes and returns, with a status that is sent on change | An outdated value is used, or readings are omitted | Intervals below `max_gap` are no gaps, so the two series count as concurrent. The random test changes such a tag only once |
+| A sensor fails for good beside another component's | 400, where 0.6.0 was right | It has the data of a move with an overlap |
+| Two components or measurements send their status on change, every 3 or 10 days | 400 for 66 and 72 of 192 queries with `max_gap=1d`, where 0.6.0 had 21 and 8 wrong answers | Too few readings prove concurrency |
+
+**Tests.** `TestSensorOfAFixedHistoryIsExactOrRefused`, `TestRecentOutageBesideAForecastReadsNoOldSegment`, `TestSensorInEverySelectedRowNeedsNoComparisonOfSources`, and four more topologies of the random test.

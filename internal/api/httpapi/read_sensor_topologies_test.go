@@ -27,6 +27,10 @@ type sensorTopology struct {
 	hasForecast                 bool
 	// siblingSources are those of power and status of another inverter.
 	siblingSources []string
+	// hasLateSibling adds a third inverter, whose power begins 3 hours after its status.
+	hasLateSibling bool
+	// isSentOnChange makes status irregular and rare, and the max_gap of where a day.
+	isSentOnChange bool
 }
 
 var sensorTopologies = []sensorTopology{
@@ -45,6 +49,10 @@ var sensorTopologies = []sensorTopology{
 	{powerSources: []string{"m,inverter=a", "m,inverter=a"}, statusSources: []string{"m,inverter=a", "m,inverter=a"}, siblingSources: []string{"m,inverter=b", "m,inverter=b"}},
 	{powerSources: []string{"m,inverter=a", "m,inverter=a"}, statusSources: []string{"m,inverter=a", "plc,inverter=a"}, siblingSources: []string{"m,inverter=b", "m,inverter=b"}},
 	{powerSources: []string{"m,inverter=a", "m,inverter=a"}, statusSources: []string{"plc,inverter=a", "plc,inverter=a"}, siblingSources: []string{"m,inverter=b", "plc,inverter=b"}},
+	{powerSources: []string{"m,inverter=a", "m,inverter=a"}, statusSources: []string{"m,inverter=a", "m,inverter=a"}, siblingSources: []string{"m,inverter=b", "m,inverter=b"}, hasLateSibling: true},
+	{powerSources: []string{"m,inverter=a", "m,inverter=a"}, statusSources: []string{"m,inverter=a", "m,inverter=a"}, siblingSources: []string{"m,inverter=b", "m,inverter=b"}, hasLateSibling: true, isSentOnChange: true},
+	{powerSources: []string{"m", "m,owner=b"}, statusSources: []string{"m", "m,owner=b"}, isSentOnChange: true},
+	{powerSources: []string{"m,owner=a", "m,owner=b"}, statusSources: []string{"m,owner=a", "m,owner=b"}, isSentOnChange: true},
 }
 
 // modelReading is a reading of power or status. A status is 0 if it is the turbine's own, and 1 if it is a forecast or a sibling's.
@@ -60,6 +68,8 @@ type topologyHistory struct {
 	changeMinutes    []int64
 	// isUndecidable means that an outage beside a forecast begins or ends a series, which has the data of a move.
 	isUndecidable bool
+	// hasRareMovingSensor means that a status that is sent on change has two sources. A range whose lookback reaches a change of source may be refused.
+	hasRareMovingSensor bool
 }
 
 // writeTopologyHistory switches between the two sources of topology up to three times. The sensor may have an outage, and the series may be ended.
@@ -73,6 +83,10 @@ func writeTopologyHistory(cluster *querytest.Cluster, turbine string, topology s
 	history.isUndecidable = topology.hasForecast && slices.ContainsFunc(history.changeMinutes, func(change int64) bool {
 		return change >= outageStart-20 && change < outageStart+outageLength+20
 	})
+	history.hasRareMovingSensor = topology.isSentOnChange && topology.statusSources[0] != topology.statusSources[1]
+	if history.hasRareMovingSensor { // See TestKnownIssueRareChangeIsMissedIfATagChangesAndReturns.
+		history.changeMinutes = history.changeMinutes[:1]
+	}
 	write := func(source, name string, minute int64, number any) {
 		writeLine(cluster, source+",turbine="+turbine, historyStart+60*minute, name, number)
 	}
@@ -90,7 +104,7 @@ func writeTopologyHistory(cluster *querytest.Cluster, turbine string, topology s
 		if minute%powerPeriod == 0 {
 			record(&history.powers, "power", modelReading{minute, 1, topology.powerSources[index], ""})
 		}
-		if minute%statusPeriod == statusOffset && (minute < outageStart || minute >= outageStart+outageLength) {
+		if minute%statusPeriod == statusOffset && (minute < outageStart || minute >= outageStart+outageLength) && (!topology.isSentOnChange || random.IntN(40) == 0) {
 			record(&history.statuses, "status", modelReading{minute, 0, topology.statusSources[index], topology.powerSources[index]})
 		}
 		if minute%10 == 0 && topology.hasForecast {
@@ -99,6 +113,12 @@ func writeTopologyHistory(cluster *querytest.Cluster, turbine string, topology s
 		if minute%10 == 0 && topology.siblingSources != nil {
 			write(topology.siblingSources[0], "power", minute, 1)
 			record(&foreignStatuses, "status", modelReading{minute, 1, topology.siblingSources[1], ""})
+		}
+		if minute%10 == 0 && minute >= 1440 && topology.hasLateSibling {
+			write("m,inverter=c", "status", minute, 1)
+			if minute >= 1440+180 {
+				write("m,inverter=c", "power", minute, 1)
+			}
 		}
 	}
 	history.statuses = append(history.statuses, foreignStatuses...)
@@ -165,11 +185,18 @@ func (h *topologyHistory) chooseByRange(query topologyQuery) (choices map[string
 	return choices, isAmbiguous
 }
 
+// hasRecentStatus reports whether the turbine's own status has a reading in the hour up to power.
+func (h *topologyHistory) hasRecentStatus(power modelReading) bool {
+	return slices.ContainsFunc(h.statuses, func(status modelReading) bool {
+		return status.number == 0 && status.minute <= power.minute && status.minute > power.minute-60
+	})
+}
+
 // check accepts the exact count, and a refusal only if the choice by range misses a status or takes a foreign one.
-// A value need not outlast a change of power's source.
+// A value need not outlast a change of power's source within an hour of the latest status.
 func (h *topologyHistory) check(t *testing.T, node apiNode, turbine string, query topologyQuery) {
 	t.Helper()
-	call := fmt.Sprintf(`aggregate?match[]=power{turbine="%s",inverter!="b"}&functions=count&group_by=turbine&`, turbine)
+	call := fmt.Sprintf(`aggregate?match[]=power{turbine="%s",inverter!~"b|c"}&functions=count&group_by=turbine&`, turbine)
 	expectedKey := turbine
 	if query.hasSteps {
 		call, expectedKey = call+"step=20m&bin_width=1&bin_by=status", turbine+" bin 0"
@@ -179,7 +206,7 @@ func (h *topologyHistory) check(t *testing.T, node apiNode, turbine string, quer
 	greatest := h.countJoined(query, func(_, status modelReading) bool { return status.number == 0 })
 	least := h.countJoined(query, func(power, status modelReading) bool {
 		return status.number == 0 && !slices.ContainsFunc(h.changeMinutes, func(change int64) bool {
-			return (power.minute <= change) != (status.minute <= change) && slices.ContainsFunc(h.powers, func(other modelReading) bool { return other.source != power.source })
+			return (power.minute <= change) != (status.minute <= change) && (query.hasSteps || h.hasRecentStatus(power)) && slices.ContainsFunc(h.powers, func(other modelReading) bool { return other.source != power.source })
 		})
 	})
 	choices, isAmbiguous := h.chooseByRange(query)
@@ -191,6 +218,9 @@ func (h *topologyHistory) check(t *testing.T, node apiNode, turbine string, quer
 		return status.number == 0 && status.minute >= query.start-query.maxGap && status.minute < query.end && choices[status.powerSource] != status.source
 	})
 	mustAnswer := !h.isUndecidable && !isAmbiguous && !hasMoved && foreign == 0 && chosen >= least
+	if h.hasRareMovingSensor && slices.ContainsFunc(h.changeMinutes, func(change int64) bool { return change >= query.start-query.maxGap && change < query.end }) {
+		mustAnswer = false
+	}
 	actual, refusal := newNativeForm(call, "count").ask(node, historyStart+60*query.start, historyStart+60*query.end)
 	count := actual[expectedKey]
 	if mustAnswer {
@@ -220,7 +250,11 @@ func TestSensorOfARandomTopologyIsExactOrRefused(t *testing.T) {
 					ranges = append(ranges, [2]int64{change/20*20 - 20*random.Int64N(10), change/20*20 + 20 + 20*random.Int64N(10)})
 				}
 				for _, times := range ranges {
-					history.check(t, node, "t1", topologyQuery{start: times[0], end: times[1], maxGap: 20 * random.Int64N(2)})
+					maxGap := 20 * random.Int64N(2)
+					if topology.isSentOnChange {
+						maxGap = 1440
+					}
+					history.check(t, node, "t1", topologyQuery{start: times[0], end: times[1], maxGap: maxGap})
 					history.check(t, node, "t1", topologyQuery{start: times[0], end: times[1], hasSteps: true})
 				}
 				cluster.Compact()

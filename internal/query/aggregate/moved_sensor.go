@@ -87,18 +87,17 @@ func (j *Joiner) compareTimestamps(search concurrencySearch, sensor, alternative
 // checkEnds refuses the query if alternative has data for times before the first or after the last data that sensor has within maxSearchMargin of times.
 // Two sources can both send for any time before a sensor moves permanently.
 func (j *Joiner) checkEnds(sensor, alternative catalog.Selection, times row.TimeRange) error {
-	span, err := j.findDataSpan(sensor, j.AddLookback(times))
-	if err != nil {
-		return err
+	var refusal error
+	for _, margin := range [...]int64{0, segment.Day, maxSearchMargin} {
+		span, err := j.findDataSpan(sensor, addMargin(j.AddLookback(times), margin))
+		if err != nil {
+			return err
+		}
+		if refusal = j.checkOutsideSpan(sensor, alternative, span, times); !errors.Is(refusal, ErrInvalid) {
+			break
+		}
 	}
-	if err := j.checkOutsideSpan(sensor, alternative, span, times); !errors.Is(err, ErrInvalid) {
-		return err
-	}
-	span, err = j.findDataSpan(sensor, addMargin(j.AddLookback(times), maxSearchMargin))
-	if err != nil {
-		return err
-	}
-	return j.checkOutsideSpan(sensor, alternative, span, times)
+	return refusal
 }
 
 // checkOutsideSpan is checkUnaffected for the time before and after span, the range of the data of sensor, beyond the delay that it may have.
@@ -126,10 +125,17 @@ func (j *Joiner) checkUnaffected(sensor, alternative catalog.Selection, gap, tim
 	if err != nil {
 		return err
 	}
-	// A source that has a selected field keeps its sensor's last value to itself, as after the change of a tag.
+	// A source that has a selected field keeps its sensor's last value to itself for maxSensorDelay, as after the change of a tag.
 	if j.countSelectedFields(alternative.Source) == 0 {
 		filled = addMargin(filled, j.aggregation.Step)
 		filled.Max = AddClamped(filled.Max, int64(j.aggregation.MaxGap))
+	} else {
+		held := row.TimeRange{Min: AddClamped(filled.Max, maxSensorDelay), Max: AddClamped(filled.Max, int64(j.aggregation.MaxGap))}
+		if isAffected, err := j.hasData(j.selected, segment.Intersect(held, segment.Intersect(gap, times))); err != nil {
+			return err
+		} else if isAffected {
+			return j.newAmbiguityError(sensor, alternative)
+		}
 	}
 	if isAffected, err := j.hasData(j.selected, segment.Intersect(filled, segment.Intersect(gap, times))); err != nil || !isAffected {
 		return err

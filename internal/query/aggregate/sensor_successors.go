@@ -44,6 +44,9 @@ func (j *Joiner) filterAlternating(candidates, silent []sensorCandidate, times r
 // areAlternating reports whether one series hands over to the other, or else they are not concurrent
 // around the readings of silent that precede and follow times, however distant those are, and around the first of other.
 func (j *Joiner) areAlternating(silent, other catalog.Selection, times row.TimeRange) (bool, error) {
+	if isOutage, err := j.isShortOutage(silent, other, times); err != nil || isOutage {
+		return false, err
+	}
 	before, err := j.findDataSpan(silent, segment.Before(times.Min))
 	if err != nil {
 		return false, err
@@ -66,6 +69,15 @@ func (j *Joiner) areAlternating(silent, other catalog.Selection, times row.TimeR
 		}
 	}
 	return true, nil
+}
+
+// isShortOutage reports whether silent has data within a day before and after times, and is concurrent with other there. It reads no older history.
+func (j *Joiner) isShortOutage(silent, other catalog.Selection, times row.TimeRange) (bool, error) {
+	nearby := addMargin(j.AddLookback(times), segment.Day)
+	if span, err := j.findDataSpan(silent, nearby); err != nil || span.Min > times.Min || span.Max < times.Max {
+		return false, err
+	}
+	return j.searchConcurrency(concurrencySearch{times: nearby}, silent, other)
 }
 
 // isHandover reports whether the span second follows the span first. They may overlap for up to maxSearchMargin, but for less than each lasts alone.

@@ -158,6 +158,11 @@ func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange, usesRollups bool
 	for index := 0; index < len(closest) && err == nil && !usesRollups; index++ {
 		err = j.checkRetained(closest[index].Selection, times, int64(j.aggregation.MaxGap))
 	}
+	if err == nil && len(closest) == 1 && len(distant) >= minCandidatesForRowCheck {
+		if isComplete, err := j.isInEveryRow(closest[0].Selection, times, rowsPerCandidate*len(distant)); err != nil || isComplete {
+			return closest[0].Selection, err
+		}
+	}
 	if err == nil {
 		distant, err = j.removeSiblingSensors(distant, sensor, times)
 	}
@@ -182,6 +187,26 @@ func (j *Joiner) findSeries(sensor Sensor, times row.TimeRange, usesRollups bool
 		active = closest
 	}
 	return active[0].Selection, j.checkSensorUnmoved(active[0].Selection, distant, times)
+}
+
+// findSeries compares at most rowsPerCandidate timestamps per distant candidate, if there are at least minCandidatesForRowCheck.
+const minCandidatesForRowCheck, rowsPerCandidate = 8, 64
+
+// isInEveryRow reports whether sensor has the timestamp of each selected reading within times. It returns false after maxRowCount readings.
+func (j *Joiner) isInEveryRow(sensor catalog.Selection, times row.TimeRange, maxRowCount int) (isComplete bool, err error) {
+	isComplete = true
+	for index := 0; index < len(j.selected.Fields) && isComplete && err == nil; index++ {
+		rows := j.openTimestamps(catalog.Selection{Source: j.selected.Source, Fields: j.selected.Fields[index : index+1]}, times)
+		values := j.openTimestamps(sensor, times)
+		for ; rows.isValid && isComplete; rows.advance() {
+			maxRowCount--
+			isComplete = values.isValid && values.current <= rows.current && values.skipThrough(rows.current) == rows.current && maxRowCount >= 0
+		}
+		err = cmp.Or(rows.err, values.err)
+		j.closeCursor(rows.sensorCursor)
+		j.closeCursor(values.sensorCursor)
+	}
+	return isComplete, err
 }
 
 // splitClosest separates the candidates of the least distance from the others. candidates must ascend by distance.
