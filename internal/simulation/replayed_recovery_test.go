@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/replication/replica"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
 	"github.com/juniper-grid/sensorlog/internal/storage/store"
 )
@@ -75,53 +76,84 @@ func TestRestartInCatchUpKeepsRollupsOfTheCurrentEpoch(t *testing.T) {
 	}
 }
 
-// c survives a forced recovery in mid catch-up, and later returns on a copy of its disk from just before that.
-// The copy has a final rollup file with a lost series, whose ID a new series has taken.
-func TestDiskFromBeforeAForcedRecoveryDropsRollupsOfLostEntries(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		writeReading := func(turbine, slot int) {
-			fields := []row.NamedField{{Name: "f0", Value: row.IntValue(int64(turbine))}}
-			s.commit(s.newBatch(true, s.shards, &request{lines: []line{{turbine: turbine, slot: slot, fields: fields}}}))
-		}
-		expireFirstDay := func() { s.commit(s.newBatch(false, s.shards, &request{floors: store.Floors{Readings: day}})) }
-		s.settings.unmergedSegments = 100
-		s.a.stop(false)
-		s.a.start()
-		s.waitUntil("a leads again", func() bool { return s.findLeader(0) == s.a })
-		s.flush(s.a)
-		s.runFor(time.Second)
-		s.setIsolated(s.c, true)
-		writeReading(5, 0)
-		s.flush(s.a)
-		s.writeLines(30)
-		writeReading(6, 0)
-		expireFirstDay()
-		s.flush(s.a)
-		s.runFor(10 * time.Second)
-		s.setIsolated(s.c, false)
-		installCount := s.c.process.host.Counters().Installs
-		s.waitUntil("c has installed a segment", func() bool { return s.c.process.host.Counters().Installs > installCount })
-		for _, n := range []*node{s.a, s.b} {
-			n.wipeDisk()
-			n.isAbandoned = true
-			n.downUntil = forever
-			s.updatePlacement(0, nil, n.id)
-		}
-		s.runFor(100 * time.Millisecond)
-		disk := s.c.copyDisk(nil)
-		s.waitUntil("c accepts the forced recovery", func() bool { return s.forceRecovery(s.c) })
-		s.waitUntil("c leads", func() bool { return s.findLeader(0) == s.c })
-		expireFirstDay()
-		for _, turbine := range []int{7, 4, 3, 2} {
-			writeReading(turbine, slotsPerDay)
-		}
-		s.schedule(moveInterval, s.stepMove)
-		s.waitUntil("the forced recovery is durable", func() bool { return s.forced.isDone })
-		s.a.start()
-		s.b.start()
-		s.waitUntil("the shard has three voters", func() bool { return len(s.model.membership.Voters) == 3 && s.move == nil })
+// restartSurvivorOnACopy lets c survive a forced recovery in mid catch-up, and later return on a copy of its disk from just before that,
+// or with hasNewEpoch from just after its commit. The copy has a final rollup file with a lost series, whose ID a new series has taken.
+func (s *scenario) restartSurvivorOnACopy(hasNewEpoch bool) {
+	writeReading := func(turbine, slot int) {
+		fields := []row.NamedField{{Name: "f0", Value: row.IntValue(int64(turbine))}}
+		s.commit(s.newBatch(true, s.shards, &request{lines: []line{{turbine: turbine, slot: slot, fields: fields}}}))
+	}
+	expireFirstDay := func() { s.commit(s.newBatch(false, s.shards, &request{floors: store.Floors{Readings: day}})) }
+	s.settings.unmergedSegments = 100
+	s.a.stop(false)
+	s.a.start()
+	s.waitUntil("a leads again", func() bool { return s.findLeader(0) == s.a })
+	s.flush(s.a)
+	s.runFor(time.Second)
+	s.setIsolated(s.c, true)
+	writeReading(5, 0)
+	s.flush(s.a)
+	s.writeLines(30)
+	writeReading(6, 0)
+	expireFirstDay()
+	s.flush(s.a)
+	s.runFor(10 * time.Second)
+	s.setIsolated(s.c, false)
+	installCount := s.c.process.host.Counters().Installs
+	s.waitUntil("c has installed a segment", func() bool { return s.c.process.host.Counters().Installs > installCount })
+	for _, n := range []*node{s.a, s.b} {
+		n.wipeDisk()
+		n.isAbandoned = true
+		n.downUntil = forever
+		s.updatePlacement(0, nil, n.id)
+	}
+	s.runFor(100 * time.Millisecond)
+	disk := s.c.copyDisk(nil)
+	s.waitUntil("c accepts the forced recovery", func() bool { return s.forceRecovery(s.c) })
+	if hasNewEpoch {
+		s.waitUntil("the forced recovery has committed", func() bool {
+			status, _ := s.c.findStatus(0)
+			return status.CommitIndex >= status.Membership.Position.Index && status.AppliedIndex+1 == status.Membership.Position.Index
+		})
+		var isSynced replica.Condition
+		s.c.withProcess(func(host *replica.Host) { isSynced = host.AwaitSync() })
+		s.waitUntil("the commit index is durable", func() bool {
+			isDone, _ := isSynced()
+			return isDone
+		})
+		disk = s.c.copyDisk(nil)
+	}
+	s.waitUntil("c leads", func() bool { return s.findLeader(0) == s.c })
+	expireFirstDay()
+	for _, turbine := range []int{7, 4, 3, 2} {
+		writeReading(turbine, slotsPerDay)
+	}
+	s.schedule(moveInterval, s.stepMove)
+	s.waitUntil("the forced recovery is durable", func() bool { return s.forced.isDone })
+	s.a.start()
+	s.b.start()
+	s.waitUntil("the shard has three voters", func() bool { return len(s.model.membership.Voters) == 3 && s.move == nil })
 
-		s.c.restoreDisk(disk, false)
+	s.c.restoreDisk(disk, false)
+	s.runFor(3 * time.Second)
+	s.c.start()
+	s.runFor(10 * time.Second)
+}
+
+func TestDiskFromDuringAForcedRecoveryDropsRollupsOfLostEntries(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.restartSurvivorOnACopy(true)
+		s.checkReads(s.c)
+	})
+}
+
+func TestDiskFromBeforeAForcedRecoveryStopsUntilItIsEmptied(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.restartSurvivorOnACopy(false)
+		if status, _ := s.c.findStatus(0); !status.HasDiverged || s.c.canServeRead(s.model) {
+			t.Fatalf("c has diverged: %t, serves reads: %t; expected true and false", status.HasDiverged, s.c.canServeRead(s.model))
+		}
+		s.c.wipeDisk()
 		s.runFor(3 * time.Second)
 		s.c.start()
 		s.runFor(10 * time.Second)

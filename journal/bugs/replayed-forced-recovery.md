@@ -8,7 +8,7 @@
 
 **A disk from before the recovery.** A copy of the survivor's disk from the middle of its catch-up, if restored afterwards, kept files of the lost entries. The simulation then showed a lost turbine's reading under a new turbine.
 The files do not record their epoch, so a replica whose applied log is of an earlier epoch now drops those that are ahead of it, and fetches them again. That also dropped valid files after a restart in such a catch-up: see [restart-drops-last-final-rollups.md](restart-drops-last-final-rollups.md).
-Test: `TestDiskFromBeforeAForcedRecoveryDropsRollupsOfLostEntries`.
+Such a copy now [stops as `diverged`](original-disk-of-a-repeated-survivor.md), unless it has the new epoch's term. Test: `TestDiskFromDuringAForcedRecoveryDropsRollupsOfLostEntries`.
 
 **Other deletions in `store`,** read for the same mistake. An install or merge drops only files that intact ones cover. Obsolete files wait for a settled manifest. A start moves suspect files to quarantine. Expiry waits for final rollups. None acts on the content of a replayed entry.
 

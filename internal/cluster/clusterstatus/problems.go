@@ -150,9 +150,7 @@ func (s Status) FindProblems() []Problem {
 	})
 	for _, shard := range s.ListGroups() {
 		if s.isPending(shard) {
-			problems.add(observation.SeverityWarning, "Added shards that are not in use yet", clustermap.FormatShard(shard.ID),
-				"Wait: they start once each has a leader, which needs two of the shard's nodes, or all if one has restarted meanwhile. "+
-					"If those are gone for good, run `sensorlog node force-recovery`; these shards hold no data.")
+			problems.addPendingShard(shard)
 			continue
 		}
 		problems.addShardProblems(shard, s.Nodes)
@@ -244,6 +242,18 @@ func (r ReplicaStatus) isWaiting(s Status, shard ShardStatus) bool {
 	return r.State == ReplicaRecovering && !r.IsMajorityLost && (len(r.AwaitedNodes) > 0 || s.Metadata.Leader == "" && shard.Leader == "")
 }
 
+func (list *problemList) addPendingShard(shard ShardStatus) {
+	name := clustermap.FormatShard(shard.ID)
+	if slices.ContainsFunc(shard.Replicas, func(replica ReplicaStatus) bool { return replica.IsMajorityLost }) {
+		list.add(observation.SeverityWarning, "Added shards that cannot start, because their majority may have empty, old or damaged disks", name,
+			"Restore one of the current disks, or run `sensorlog node force-recovery`.")
+		return
+	}
+	list.add(observation.SeverityWarning, "Added shards that are not in use yet", name,
+		"Wait: they start once each has a leader, which needs two of the shard's nodes, or all if one has restarted meanwhile. "+
+			"If those are gone for good, run `sensorlog node force-recovery`; these shards hold no data.")
+}
+
 func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus) {
 	name := clustermap.FormatShard(shard.ID)
 	if shard.Leader == "" {
@@ -285,7 +295,7 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus)
 				"Acknowledged writes may be lost. Restore one of the current disks, or run `sensorlog node force-recovery`.")
 		case replica.State == ReplicaDiverged:
 			list.add(observation.SeverityWarning, "Shards that have stopped on "+replica.Node+" because their log contradicts the leader's", name,
-				"More than one old disk has returned. Find out which nodes ran on old disks, and stop all of them. "+
+				"More than one old disk has returned, or one from before a forced recovery. Find out which nodes ran on old disks, and stop all of them. "+
 					"Then run `sensorlog node force-recovery`, and start them on empty data directories.")
 		case replica.LacksDownloadSpace && (isCatchingUp || replica.State == ReplicaDamaged):
 			list.add(observation.SeverityWarning, "Shards whose download does not fit on the disk of "+replica.Node, name, downloadSpaceRemedy)

@@ -28,9 +28,21 @@ func (r *Replica) TakeSegmentOffer() (SegmentOffer, bool) {
 	return offer, offer.From != 0
 }
 
-// HasDiverged reports whether the replica has stopped because a leader's log has another history than its own.
+// HasDiverged reports whether the replica has stopped because a leader's log has, or may have, another history than its own.
 // That takes more lost disks than the fault model allows.
 func (r *Replica) HasDiverged() bool { return r.hasDiverged }
+
+func (r *Replica) stopAsDiverged() {
+	r.hasDiverged = true
+	r.becomeFollower(r.hard.Term, 0)
+}
+
+// hasMissedForcedRecovery reports whether a member of the group in groupTerm has committed entries that a forced recovery may have discarded.
+// A recovery removes all members but its survivor, and later ones have the new epoch's term before their first entry. So this is
+// another disk of the survivor, and segments state no term by which to check its log. It must not adopt groupTerm, or a restart would hide that.
+func (r *Replica) hasMissedForcedRecovery(groupTerm topology.Term) bool {
+	return EpochOf(groupTerm) > EpochOf(r.hard.Term) && r.commit > 0 && !r.hasLostJoiningTerm
+}
 
 // contradictsCommit reports whether another entry than the one at position is committed at its index.
 func (r *Replica) contradictsCommit(position Position) bool {
@@ -42,8 +54,7 @@ func (r *Replica) contradictsCommit(position Position) bool {
 
 func (r *Replica) handleLeaderMessage(m *Message) {
 	if r.role == Leader || r.contradictsCommit(m.Commit) || m.Kind == MessageAppend && r.contradictsCommit(m.Position) {
-		r.hasDiverged = true
-		r.becomeFollower(r.hard.Term, 0)
+		r.stopAsDiverged()
 		return
 	}
 	r.role = Follower

@@ -381,6 +381,10 @@ func (r *Replica) evaluateReports() {
 			floor = report.last
 		}
 	}
+	if r.hasMissedForcedRecovery(term) {
+		r.stopAsDiverged()
+		return
+	}
 	if state.phase == phaseCatchUp && floor.IsOlderThan(state.floor) {
 		// The reporters may have been removed and lost data since, so a lower floor needs the evidence of a first poll.
 		state.phase = phasePoll

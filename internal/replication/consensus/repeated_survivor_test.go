@@ -1,11 +1,9 @@
 package consensus
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
-	"github.com/juniper-grid/sensorlog/test/knownissue"
 )
 
 // recoverTwiceOnOneReplica lets A survive a forced recovery, commit lostCount entries, and survive another one on an empty disk.
@@ -64,13 +62,57 @@ func TestOriginalDiskOfARepeatedSurvivorStopsAsDiverged(t *testing.T) {
 }
 
 // The leader has only segments for the index at which the original disk ends, so no message states a term for it.
-func TestKnownIssueOriginalDiskOfARepeatedSurvivorAcceptsSegments(t *testing.T) {
-	c, originalDisk := recoverTwiceOnOneReplica(t, 1)
-	c.nodes[D].log.compact(c.nodes[D].Applied())
-	n := c.runOnOriginalDisk(originalDisk)
-	var result error
-	if _, isOffered := n.TakeSegmentOffer(); isOffered && !n.HasDiverged() && n.CanInstall(n.Applied()+1, c.nodes[D].Term()) {
-		result = fmt.Errorf("replica %v would append the leader's segments to its %d entries of another history", A, n.Applied())
+func TestOriginalDiskOfASurvivorRefusesSegments(t *testing.T) {
+	for _, hasWitness := range []bool{false, true} {
+		c, disk := recoverTwiceOnOneReplica(t, 1)
+		c.nodes[D].log.compact(c.nodes[D].Applied())
+		if hasWitness { // Without a poll, the first message of the new epoch is the leader's.
+			disk.HardState.Lineage = c.nodes[A].hard.Lineage
+		}
+		for startCount := range 2 {
+			if hasWitness {
+				c.start(A, disk)
+				c.nodes[A].hasOtherHistory = true
+				c.tick(electionTicks, D, E, A)
+			} else {
+				c.runOnOriginalDisk(disk)
+			}
+			n := c.nodes[A]
+			if !n.HasDiverged() || n.CanInstall(n.Applied()+1, c.nodes[D].Term()) {
+				t.Fatalf("with hasWitness = %t and startCount = %d, replica %v has diverged: %t, and is in epoch %d; expected true and 1",
+					hasWitness, startCount, A, n.HasDiverged(), EpochOf(n.Term()))
+			}
+			disk = c.copyDisk(A)
+		}
 	}
-	knownissue.ExpectFailure(t, result)
+}
+
+// A replica that was added after the recovery, or the survivor on an empty disk, first receives a segment of the earlier epoch.
+func TestCatchUpThroughAnEarlierEpochDoesNotDiverge(t *testing.T) {
+	for _, fault := range []string{"reboot", "lost WAL", "emptied survivor"} {
+		t.Run(fault, func(t *testing.T) {
+			c := newCluster(t)
+			c.commit(A, B, C)
+			base, membership := c.nodes[A].AppliedState()
+			c.nodes[A].ForceRecovery(0)
+			c.commit(A)
+			c.applyChanges([]topology.ReplicaID{A, D}, Change{Kind: AddLearner, Replica: D}, Change{Kind: Promote, Replica: D})
+			c.applyChanges([]topology.ReplicaID{A, D, E}, Change{Kind: AddLearner, Replica: E}, Change{Kind: Promote, Replica: E})
+			c.commit(A, D, E)
+			c.elect(D, A, E)
+			c.commit(D, A, E)
+			id := E
+			if fault == "emptied survivor" {
+				id = A
+				c.wipe(A)
+				c.requireProgress(A, D, E)
+			}
+			disk := DurableState{Base: base, Membership: membership}
+			if fault != "lost WAL" {
+				disk.HardState = c.copyDisk(id).HardState
+			}
+			c.restore(id, disk)
+			c.requireProgress(A, D, E)
+		})
+	}
 }

@@ -49,6 +49,8 @@ type Replica struct {
 	// isContested means that a peer has addressed another replica on this node since the latest Placement.
 	isContested bool
 	hasDiverged bool
+	// hasLostJoiningTerm means that the WAL was lost at this start, and that the segments end before this replica joined.
+	hasLostJoiningTerm bool
 	// isWithholdingReports is set between WithholdReports and ResumeReports.
 	isWithholdingReports bool
 	// forcedRecoveryDeadline is when a pending forced recovery is canceled.
@@ -77,6 +79,7 @@ func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state Dur
 	if r.hard.Term < last.Term { // The segments outlived the WAL.
 		r.hard.Term = last.Term
 		r.hard.Vote = spentVote
+		r.hasLostJoiningTerm = !r.Membership().Contains(id)
 	}
 	r.resetElectionDeadline()
 	r.recordMemberLineages()
@@ -228,6 +231,10 @@ func (r *Replica) HandleMessage(m *Message) {
 	}
 	isAccepted := isFromLeader || r.checkLineage(m)
 	if !isAccepted {
+		return
+	}
+	if r.hasMissedForcedRecovery(m.Term) {
+		r.stopAsDiverged()
 		return
 	}
 	shouldProcess := r.reconcileTerm(m, isFromLeader)
