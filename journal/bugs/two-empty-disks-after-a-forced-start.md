@@ -25,4 +25,4 @@ skips twice as many shard epochs, and keeps that founder, because an emptied one
 **Open.** A restoring founder that was paused or cut off during the forced start, and has never restarted, sees exactly an interrupted restore.
 In any cluster, the loss of the survivor's disk alone goes unnoticed if the forced start gave up both other founders: they see a formation with one replaced disk.
 
-**Tests.** `TestSecondForcedStartOfANewClusterOutranksTheFirst`, `TestTwoEmptyDisksAfterAForcedStartWaitForTheOperator`, `TestRestoringProcessSuppliesTheBackupToTwoEmptiedFounders`, `TestKnownIssueRestoringProcessMissesAForcedStart`.
+**Tests.** `TestSecondForcedStartOfANewClusterOutranksTheFirst`, `TestTwoEmptyDisksAfterAForcedStartWaitForTheOperator`, `TestRestoringProcessSuppliesTheBackupToTwoEmptiedFounders`, `TestKnownIssueRestoringProcessMissesAForcedStart`, `TestKnownIssueLostDiskOfAForcedStartOnOneFounderGoesUnnoticed`.

@@ -17,6 +17,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapsync"
 	"github.com/juniper-grid/sensorlog/internal/cluster/mapupdate"
 	"github.com/juniper-grid/sensorlog/internal/cluster/observation"
+	"github.com/juniper-grid/sensorlog/internal/cluster/recovery"
 	"github.com/juniper-grid/sensorlog/internal/cluster/replicaops"
 	"github.com/juniper-grid/sensorlog/internal/cluster/rpc"
 	"github.com/juniper-grid/sensorlog/internal/cluster/topology"
@@ -139,7 +140,7 @@ func (r *Runner) handleUpdate(ctx context.Context, request mapupdate.Request) (m
 		observed = observation.Collect(ctx, r.local.Endpoint, r.cache.Map(), r.cache.Map().ListNodeIDs())
 	}
 	// A request that changes nothing is written too: only a commit proves that this controller's map is current.
-	err := c.update(func(next *clustermap.Map) error { return request.Apply(next, observed) })
+	err := c.update(func(next *clustermap.Map) error { return applyRequest(request, next, observed) })
 	isConflict := errors.Is(err, mapupdate.ErrRecordConflict)
 	if err != nil && !isConflict {
 		return mapupdate.Reply{}, err
@@ -148,6 +149,16 @@ func (r *Runner) handleUpdate(ctx context.Context, request mapupdate.Request) (m
 		rpc.Notify(c.reconcileDue)
 	}
 	return mapupdate.Reply{Map: r.cache.Map().Encoded(), IsRecordConflict: isConflict}, nil
+}
+
+// applyRequest makes the change of request in next. Added shards get their first term in the same map version, so all founders agree on it.
+func applyRequest(request mapupdate.Request, next *clustermap.Map, observed *observation.Snapshot) error {
+	previousCount := next.ShardCount
+	err := request.Apply(next, observed)
+	if err == nil && next.ShardCount > previousCount {
+		recovery.EnsureFirstTerm(next)
+	}
+	return err
 }
 
 // ErrNotController answers a call that only a running controller can serve. The caller retries.

@@ -115,6 +115,13 @@ func SkipLostEpochs(next *clustermap.Map, metadataEpoch uint32) {
 	next.Records[clustermap.FirstTermRecordKey] = strconv.FormatUint(uint64(newRecoveryTerm(reserved)), 10)
 }
 
+// EnsureFirstTerm calls SkipLostEpochs if the metadata group was recovered under a release before topology.Format7, which recorded no first term.
+func EnsureFirstTerm(next *clustermap.Map) {
+	if next.FormatVersion >= topology.Format7 && next.Epoch() > 0 && next.FindFirstTerm() == 0 {
+		SkipLostEpochs(next, next.Epoch())
+	}
+}
+
 // newRecoveryTerm returns a term of epoch. With the time, the terms of two recoveries differ and ascend even if their epochs are equal.
 func newRecoveryTerm(epoch uint32) topology.Term {
 	return consensus.NewEpochTerm(epoch, uint64(time.Now().UnixMilli()/10))
