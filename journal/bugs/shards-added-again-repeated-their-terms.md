@@ -10,7 +10,7 @@ Its replicas followed or led with the lost history: leader reads returned an ove
 **Cause.** Both additions had the same shard numbers, replica IDs and first term, so their logs matched by position.
 
 **Fix.** The first map of a new metadata epoch records a time-based term in the last shard epoch that it skips. The founders of a pending shard campaign above it; the election still needs all of them.
-The original disk's replicas then stop as `diverged`, or stay in `recovering` if the lost shard had other founders. Neither kind votes or answers.
+The original disk's replicas then stop as `diverged`, or stay in `recovering` if the lost shard had other founders. Neither kind votes or answers. They also stop [before they accept a segment](original-disk-of-a-repeated-survivor.md) of the later epoch.
 If an earlier release ran the recovery, the first addition in format 7 skips the epochs and records the term, in the same map version as the shards. The first version of the fix missed that case.
 
 | Option (reasoning) | Why not |
@@ -26,7 +26,6 @@ In the first version it did so before the shard had the marker of the last rebui
 **Open.**
 
 - The node with the original disk must be emptied. Until then those shards have two working replicas, so the test that found the bug still fails: `verify` cannot compare them, and reads get 503 while a second node restarts.
-- The original disk can still [accept segments](original-disk-of-a-repeated-survivor.md) if the leader has compacted its log past that disk's end.
 - If the shards are not added again, the returning disk makes the controller adopt them, and queries of all shards get 503 until another forced recovery (`TestKnownIssueOriginalDiskActivatesAnAbandonedShard`).
 - A controller or a first leader of an earlier release uses term 1 as before. After a recovery under such a release, so does an addition before the format has risen to 7, even just after the last node's upgrade (`TestKnownIssueShardsAddedInFormat6RepeatTheirTerms`).
 
