@@ -88,6 +88,25 @@ func TestSensorOfAFixedHistoryIsExactOrRefused(t *testing.T) {
 			series:   []hourlySeries{{first, "power", 1, 0, 96}, {first, "status", 0, 0, 90}, {second, "power", 1, 0, 70}, {second, "status", 0, 0, 96}},
 			selector: `power{unit="a"}`, end: 96, expected: 90,
 		},
+		"sibling trips and its status is held": {
+			series:   []hourlySeries{{first, "power", 1, 0, 96}, {first, "status", 0, 40, 41}, {second, "power", 1, 0, 50}, {second, "status", 1, 50, 51}},
+			selector: `power{unit="a"}`, maxGap: "1d", start: 60, end: 80, expected: 5,
+		},
+		"sibling sends status in another measurement without power": {
+			series: []hourlySeries{
+				{first, "power", 1, 0, 96}, {"plc,unit=a", "status", 0, 10, 11},
+				{second, "power", 1, 0, 40}, {second, "power", 1, 60, 96}, {"plc,unit=b", "status", 1, 50, 51},
+			},
+			selector: `power{unit="a"}`, maxGap: "1d", end: 96, expected: 25,
+		},
+		"event lacks the sensor after an event of another code": {
+			series:   []hourlySeries{{first, "power", 1, 0, 3}, {first, "status", 0, 0, 3}, {first, "power", 1, 60, 61}, {second, "power", 1, 50, 51}, {second, "status", 0, 50, 51}},
+			selector: "power", maxGap: "1d", end: 96, expected: 4,
+		},
+		"value is held across a changed tag with an overlap": {
+			series:   []hourlySeries{{first, "power", 1, 0, 60}, {second, "power", 1, 48, 96}, {first, "status", 0, 20, 21}, {second, "status", 1, 90, 91}},
+			selector: `power{unit="b"}`, maxGap: "30d", start: 40, end: 80, expected: 32,
+		},
 		"range contains a changed tag with an overlap": {
 			series:   []hourlySeries{{first, "power", 1, 0, 300}, {first, "status", 0, 0, 280}, {second, "status", 0, 250, 300}},
 			selector: "power", start: 270, end: 300, expected: 30, isRefusalAllowed: true,

@@ -30,7 +30,8 @@ type Joiner struct {
 	conditionSeries []catalog.Selection
 	copies          sensorCopies
 	// sensorOwners caches listOwners for the current shard, since each of many siblings asks for all others.
-	sensorOwners map[sensorOwnersKey][]row.SourceID
+	sensorOwners map[sensorOwnersKey][]sensorOwner
+	ownerSpans   map[spanKey]row.TimeRange
 
 	// Reads nest, so each takes its buffers from these lists.
 	idleReaders  []*store.Reader // Of the current shard.
@@ -53,7 +54,7 @@ func NewJoiner(aggregation *Aggregation, meter Meter) *Joiner {
 
 // SetShard makes the following calls read snapshot, through siblings of reader. The owner of reader charges their buffers with its own.
 func (j *Joiner) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
-	j.snapshot, j.sensorOwners = snapshot, nil
+	j.snapshot, j.sensorOwners, j.ownerSpans = snapshot, nil, nil
 	j.catalog, j.reader, j.idleReaders = snapshot.Catalog(), reader, nil
 }
 

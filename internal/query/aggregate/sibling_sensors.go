@@ -1,15 +1,18 @@
 package aggregate
 
 import (
+	"cmp"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/storage/catalog"
 	"github.com/juniper-grid/sensorlog/internal/storage/row"
+	"github.com/juniper-grid/sensorlog/internal/storage/segment"
 )
 
 // This file recognizes the sensors of a sibling: a source with the selected measurement and a selected field, but another value of a tag, such as another inverter.
 
-// maxCachedOwners bounds the entries of Joiner.sensorOwners.
+// maxCachedOwners bounds the entries of Joiner.sensorOwners, and those of Joiner.ownerSpans.
 const maxCachedOwners = 4096
 
 type sensorOwnersKey struct {
@@ -17,6 +20,13 @@ type sensorOwnersKey struct {
 	field             row.FieldIndex
 	measurement, name string // Of the selected series.
 	times             row.TimeRange
+}
+
+// sensorOwner is a source of the selected measurement and field whose tags agree with those of a sensor.
+type sensorOwner struct {
+	catalog.Selection
+	// isEvident means that it is a sibling if it has another value of a tag, without a proof of concurrency.
+	isEvident bool
 }
 
 // removeSiblingSensors removes the candidates whose data for times belongs to a sibling.
@@ -35,7 +45,7 @@ func (j *Joiner) removeSiblingSensors(candidates []sensorCandidate, sensor Senso
 	return remaining, nil
 }
 
-// belongsToSibling reports whether a sibling is an owner of series within times, or is its source and concurrent with the selected source.
+// belongsToSibling reports whether an owner of series is a sibling within times, or, with a MaxGap up to maxSensorDelay, its source is concurrent with the selected source.
 func (j *Joiner) belongsToSibling(series catalog.Selection, sensor Sensor, times row.TimeRange) (bool, error) {
 	field := j.chooseOwnerField(series.Source, sensor)
 	owners, err := j.listOwners(series, sensor, field, times)
@@ -43,19 +53,91 @@ func (j *Joiner) belongsToSibling(series catalog.Selection, sensor Sensor, times
 		return false, err
 	}
 	for _, owner := range owners {
-		if _, hasConflict := j.measureDistance(j.catalog.SourceKey(j.selected.Source), j.catalog.SourceKey(owner), sensor); !hasConflict {
+		if _, hasConflict := j.measureDistance(j.catalog.SourceKey(j.selected.Source), j.catalog.SourceKey(owner.Source), sensor); !hasConflict {
 			continue
 		}
-		if int64(j.aggregation.MaxGap) <= maxSensorDelay {
+		if owner.isEvident {
 			return true, nil
 		}
 		// The owner may be the selected source before the change of a tag. Its sensor's value then outlasts it.
-		search := concurrencySearch{times: addMargin(j.AddLookback(times), 3*maxSensorDelay), isWidest: true}
-		if isConcurrent, err := j.isConcurrentPeer(search, owner, field); err != nil || isConcurrent {
+		if isConcurrent, err := j.isConcurrentOwner(owner.Selection, field, times); err != nil || isConcurrent {
 			return isConcurrent, err
 		}
 	}
+	if int64(j.aggregation.MaxGap) > maxSensorDelay {
+		return false, nil
+	}
 	return j.isConcurrentPeer(concurrencySearch{times: times}, series.Source, field)
+}
+
+// isConcurrentOwner reports whether owner is concurrent with field of the selected source around times and its lookback, and neither hands over to the other within a day.
+func (j *Joiner) isConcurrentOwner(owner catalog.Selection, field row.FieldIndex, times row.TimeRange) (bool, error) {
+	selected := catalog.Selection{Source: j.selected.Source, Fields: []row.FieldIndex{field}}
+	search := concurrencySearch{times: addMargin(j.AddLookback(times), 3*maxSensorDelay), isWidest: true}
+	first, firstErr := j.findCachedSpan(selected, search.times)
+	second, err := j.findCachedSpan(owner, search.times)
+	common := segment.Intersect(first, second)
+	if err = cmp.Or(firstErr, err); err != nil || common.Min > common.Max {
+		return false, err
+	}
+	// Series that begin and end together need no search, which would run for each pair of siblings.
+	if union := segment.Union(first, second); measureInterval(common.Min, common.Max) > uint64(maxSensorDelay) &&
+		max(measureInterval(union.Min, common.Min), measureInterval(common.Max, union.Max)) <= uint64(maxSensorDelay) {
+		return true, nil
+	}
+	if measureInterval(common.Min, common.Max) < uint64(segment.Day) && (isHandover(first, second) || isHandover(second, first)) {
+		// The outages of two siblings can have the same spans, unless the range is wider.
+		first, firstErr = j.findCachedSpan(selected, addMargin(search.times, maxSearchMargin))
+		second, err = j.findCachedSpan(owner, addMargin(search.times, maxSearchMargin))
+		if err = cmp.Or(firstErr, err); err != nil || isHandover(first, second) || isHandover(second, first) {
+			return false, err
+		}
+	}
+	return j.searchConcurrency(search, selected, owner)
+}
+
+type spanKey struct {
+	source row.SourceID
+	field  row.FieldIndex
+	times  row.TimeRange
+}
+
+// findCachedSpan is findDataSpan with a cache for the current shard.
+func (j *Joiner) findCachedSpan(series catalog.Selection, times row.TimeRange) (span row.TimeRange, err error) {
+	key := spanKey{series.Source, series.Fields[0], times}
+	span, isCached := j.ownerSpans[key]
+	if isCached {
+		return span, nil
+	}
+	if span, err = j.findDataSpan(series, times); err == nil {
+		if j.ownerSpans == nil || len(j.ownerSpans) == maxCachedOwners {
+			j.ownerSpans = map[spanKey]row.TimeRange{}
+		}
+		j.ownerSpans[key] = span
+	}
+	return span, err
+}
+
+// isEventField reports whether the first 64 readings of owner within times have no period, and at least a quarter have a reading of series.
+// Such a sensor describes the events of its own source, and is not sent on change.
+func (j *Joiner) isEventField(series, owner catalog.Selection, times row.TimeRange) (bool, error) {
+	rows, values := j.openTimestamps(owner, times), j.openTimestamps(series, times)
+	defer j.closeCursor(rows.sensorCursor)
+	defer j.closeCursor(values.sensorCursor)
+	var rowCount, valueCount, periodicCount int
+	var previous int64
+	var previousInterval uint64
+	for ; rows.isValid && rowCount < 64; rows.advance() {
+		if values.isValid && values.current <= rows.current && values.skipThrough(rows.current) == rows.current {
+			valueCount++
+		}
+		interval := measureInterval(previous, rows.current)
+		if rowCount > 1 && max(interval, previousInterval)-min(interval, previousInterval) <= interval/10 {
+			periodicCount++
+		}
+		rowCount, previous, previousInterval = rowCount+1, rows.current, interval
+	}
+	return valueCount > 0 && 4*valueCount >= rowCount && 2*periodicCount < rowCount, cmp.Or(rows.err, values.err)
 }
 
 // chooseOwnerField returns the selected field by which siblings are recognized. It prefers one that is not the sensor, and then one that source has.
@@ -87,9 +169,10 @@ func (j *Joiner) isConcurrentPeer(search concurrencySearch, source row.SourceID,
 	return j.searchConcurrency(search, catalog.Selection{Source: j.selected.Source, Fields: []row.FieldIndex{field}}, peer)
 }
 
-// listOwners returns the sources of the selected measurement whose tags agree with those of series, and which send
-// the selected field for as long as series has data for times, except for maxSensorDelay. If only an earlier value of series lasts into times, they must send within times.
-func (j *Joiner) listOwners(series catalog.Selection, sensor Sensor, field row.FieldIndex, times row.TimeRange) ([]row.SourceID, error) {
+// listOwners returns the sources of the selected measurement whose tags agree with those of series. An evident one sends the selected field
+// for as long as series has data for times, except for maxSensorDelay, or within times if only an earlier value of series lasts into it.
+// With a MaxGap over maxSensorDelay, only the source of a field of events is evident.
+func (j *Joiner) listOwners(series catalog.Selection, sensor Sensor, field row.FieldIndex, times row.TimeRange) ([]sensorOwner, error) {
 	measurement := string(row.FindLabel(j.catalog.SourceKey(j.selected.Source), row.MeasurementLabel))
 	key := sensorOwnersKey{series.Source, series.Fields[0], measurement, j.catalog.FieldName(j.selected.Source, field), times}
 	owners, isCached := j.sensorOwners[key]
@@ -115,15 +198,18 @@ func (j *Joiner) listOwners(series catalog.Selection, sensor Sensor, field row.F
 		} else if isHeld {
 			isOwner, err = j.hasData(peers[index], addMargin(times, maxSensorDelay))
 		}
-		if isOwner {
-			owners = append(owners, peers[index].Source)
+		if int64(j.aggregation.MaxGap) > maxSensorDelay {
+			if isOwner = (isOwner || isHeld) && peers[index].Source == series.Source; isOwner && err == nil {
+				isOwner, err = j.isEventField(series, peers[index], j.AddLookback(times))
+			}
 		}
+		owners = append(owners, sensorOwner{peers[index], isOwner})
 	}
 	if err != nil {
 		return nil, err
 	}
 	if j.sensorOwners == nil || len(j.sensorOwners) == maxCachedOwners {
-		j.sensorOwners = map[sensorOwnersKey][]row.SourceID{}
+		j.sensorOwners = map[sensorOwnersKey][]sensorOwner{}
 	}
 	j.sensorOwners[key] = owners
 	return owners, nil
