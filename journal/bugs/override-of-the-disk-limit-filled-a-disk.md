@@ -29,4 +29,4 @@ Twelve further trials with a power loss or stalls compared all readings with a m
 
 **Cost.** One comparison per follower and heartbeat, which was not timed, and an election for each such batch. Its writer gets an unknown outcome, although the batch is not stored.
 
-**What remains.** Without a working majority beside the leader, as with two voters or a dead follower, the batch waits for space, and so does a deletion. Groups of more than three voters were not tested.
+**What remains.** Without a working majority beside the leader, as with two voters or a dead follower, the batch waits for space, and so does a deletion. So it does in [three cases with all nodes running](dropped-batch-without-an-election.md). Groups of more than three voters were not tested.

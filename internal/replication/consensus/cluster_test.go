@@ -178,6 +178,7 @@ func (c *testCluster) run(ids ...topology.ReplicaID) {
 		m := c.inFlight[i]
 		c.inFlight = slices.Delete(c.inFlight, i, i+1)
 		c.delivered = append(c.delivered, m)
+		c.nodes[m.To].DropExcessBatches(&m)
 		c.nodes[m.To].HandleMessage(&m)
 	}
 }
