@@ -80,11 +80,6 @@ func (j *Joiner) isConcurrentOwner(owner catalog.Selection, field row.FieldIndex
 	if err = cmp.Or(firstErr, err); err != nil || common.Min > common.Max {
 		return false, err
 	}
-	// Series that begin and end together need no search, which would run for each pair of siblings.
-	if union := segment.Union(first, second); measureInterval(common.Min, common.Max) > uint64(maxSensorDelay) &&
-		max(measureInterval(union.Min, common.Min), measureInterval(common.Max, union.Max)) <= uint64(maxSensorDelay) {
-		return true, nil
-	}
 	if measureInterval(common.Min, common.Max) < uint64(segment.Day) && (isHandover(first, second) || isHandover(second, first)) {
 		// The outages of two siblings can have the same spans, unless the range is wider.
 		first, firstErr = j.findCachedSpan(selected, addMargin(search.times, maxSearchMargin))
@@ -118,28 +113,6 @@ func (j *Joiner) findCachedSpan(series catalog.Selection, times row.TimeRange) (
 	return span, err
 }
 
-// isEventField reports whether the first 64 readings of owner within times have no period, and at least a quarter have a reading of series.
-// Such a sensor describes the events of its own source, and is not sent on change.
-func (j *Joiner) isEventField(series, owner catalog.Selection, times row.TimeRange) (bool, error) {
-	rows, values := j.openTimestamps(owner, times), j.openTimestamps(series, times)
-	defer j.closeCursor(rows.sensorCursor)
-	defer j.closeCursor(values.sensorCursor)
-	var rowCount, valueCount, periodicCount int
-	var previous int64
-	var previousInterval uint64
-	for ; rows.isValid && rowCount < 64; rows.advance() {
-		if values.isValid && values.current <= rows.current && values.skipThrough(rows.current) == rows.current {
-			valueCount++
-		}
-		interval := measureInterval(previous, rows.current)
-		if rowCount > 1 && max(interval, previousInterval)-min(interval, previousInterval) <= interval/10 {
-			periodicCount++
-		}
-		rowCount, previous, previousInterval = rowCount+1, rows.current, interval
-	}
-	return valueCount > 0 && 4*valueCount >= rowCount && 2*periodicCount < rowCount, cmp.Or(rows.err, values.err)
-}
-
 // chooseOwnerField returns the selected field by which siblings are recognized. It prefers one that is not the sensor, and then one that source has.
 func (j *Joiner) chooseOwnerField(source row.SourceID, sensor Sensor) row.FieldIndex {
 	chosen, isChosen := j.selected.Fields[0], false
@@ -171,7 +144,7 @@ func (j *Joiner) isConcurrentPeer(search concurrencySearch, source row.SourceID,
 
 // listOwners returns the sources of the selected measurement whose tags agree with those of series. An evident one sends the selected field
 // for as long as series has data for times, except for maxSensorDelay, or within times if only an earlier value of series lasts into it.
-// With a MaxGap over maxSensorDelay, only the source of a field of events is evident.
+// With a MaxGap over maxSensorDelay, none is evident.
 func (j *Joiner) listOwners(series catalog.Selection, sensor Sensor, field row.FieldIndex, times row.TimeRange) ([]sensorOwner, error) {
 	measurement := string(row.FindLabel(j.catalog.SourceKey(j.selected.Source), row.MeasurementLabel))
 	key := sensorOwnersKey{series.Source, series.Fields[0], measurement, j.catalog.FieldName(j.selected.Source, field), times}
@@ -198,12 +171,7 @@ func (j *Joiner) listOwners(series catalog.Selection, sensor Sensor, field row.F
 		} else if isHeld {
 			isOwner, err = j.hasData(peers[index], addMargin(times, maxSensorDelay))
 		}
-		if int64(j.aggregation.MaxGap) > maxSensorDelay {
-			if isOwner = (isOwner || isHeld) && peers[index].Source == series.Source; isOwner && err == nil {
-				isOwner, err = j.isEventField(series, peers[index], j.AddLookback(times))
-			}
-		}
-		owners = append(owners, sensorOwner{peers[index], isOwner})
+		owners = append(owners, sensorOwner{peers[index], isOwner && int64(j.aggregation.MaxGap) <= maxSensorDelay})
 	}
 	if err != nil {
 		return nil, err
