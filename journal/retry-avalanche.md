@@ -237,3 +237,15 @@ Cold starts on one core, side by side on a machine with a load average of 50 to 
 
 **Why it was undone.** An independent model's test ran an almost idle node on a busy host. Its threads also wait long for a core, so one paused peer made it refuse 11 to 15 of 75 reads, and a missing majority 37 to 69. The earlier code refused none.
 That is an ordinary fault on an ordinary host, and worse than the bug, whose own case of 96 nodes had not improved. A next attempt must not count a write's wait for a leader or a majority, and must exempt a node whose queues are empty.
+
+## The release
+
+b25108f0 ran the two overload cases again, beside each other on separate cores of one machine. Both still fail.
+
+| | 0.7.0 | 0.6.0 |
+|---|---|---|
+| 96 starved nodes with dashboards: goodput of seconds 21 to 40 | 1, 0, 1, 6 and 0% | 8%. In a second run the nodes were not ready after 90 s |
+| Nine nodes on one core, 25 to 34 s after a burst: M readings/s at a load of 2.8 | 2.13, 2.78, 2.20 | 3.47, 4.17, 2.07 |
+
+The p99 was still 15 s in all six runs of the second row. Both rows may be worse than in 0.6.0; the ranges of the second overlap, and the first has one run to compare with.
+A node with a slow disk or a tenth of its CPU caused at most 2 s with a p99 over 250 ms, in three runs each.
