@@ -3,7 +3,7 @@
 **Question.** An earlier set of fixes halved the main number unnoticed. Do these change it?
 
 **Method.** `bench/run.sh` with `--profile fleet --dashboards 1000`, three nodes of four cores, on an otherwise idle 32-core virtual machine. Both commits ran in turn, and every run passed the data check.
-The runs are short and have few merges, so they overstate the figure of 10 minutes, which was not measured.
+The runs are short and have few merges, so they overstate the figure of 10 minutes, which is in the [last section](#the-release).
 
 | Run | 2551e67a, M readings per CPU second | With the fixes | p99 of writes, ms |
 |---|---|---|---|
@@ -42,3 +42,22 @@ Joint memberships, disk credits and link windows add work to every commit. These
 | p99 of writes, ms | 43, 39, 46 | 40, 72, 44 |
 
 No cost shows, and the ranges overlap, so no gain is shown either. Two of the six runs with the fixes had a p99 of 64 and 72 ms, and none of 2551e67a was over 46. That was not examined.
+
+## The release
+
+Each pair ran on a fresh machine, 2551e67a first, each with its own load generator. The main number has 10 minutes after a preload of 5. No run is omitted.
+
+| Candidate | 5d66cce1 | e0e282a4 | 215f66bc | b25108f0 |
+|---|---|---|---|---|
+| Seconds that the virtual CPUs waited for the host: 2551e67a; candidate | 1,680; 1,959 | 118; 97 | 4.5; 1.8 | 9; 48 |
+| Main number, millions | Lost | 2.09; 2.02 | 2.02; 2.24 | 2.19; 2.31 |
+| Write p99, ms | Lost | 40.6; 41.5 | 40.7; 40.5 | 40.7; 40.6 |
+| Refused queries | At least 257; at least 2,758 | 0 | 0 | 0 |
+| Data check | Lost | Passed | Passed | Passed |
+| 20 s at 10 M/s, millions per CPU second | 3.97; 4.27 | 7.01; 6.49 | 6.92; 6.79 | 6.53; 6.72, and 6.74; 6.99 |
+| Catch-up, s | 4.2; 4.2 | 4.2; 3.2 | 4.2; 4.2 | |
+| Server cores in that run | 2.00; 2.08 | 1.16; 1.28 | 1.20; 1.45 | |
+
+**The fixes cost the main number nothing that shows, and the aim of 1.2 times is missed:** the median ratio is 1.05. The p99 of 64 and 72 ms did not recur.
+The first pair's figures were lost to a filter of the output that kept the long error lines. Its candidate refused ten times as many queries, on a host that withheld a sixth more time; one pair cannot say which caused that.
+The runs with a paused node used 4 to 21% more CPU time in all three pairs, which the runs of 20 s do not show. That was not profiled.
